@@ -17,7 +17,8 @@ With no archive, or one that heard nothing of that run, the nodes start on the s
 
 A third reader tried the upstreams as witnesses. One that keeps attempts could show a number that the partition has yet to give. But it hears of no revoke, and most services have no such upstream.
 
-The argument stands. Only a witness that is not rolled back can help, and it must hear of each answer before the answer is given.
+The argument stands for snapshots of volumes after a reboot. Copied files, and a machine that has not rebooted, [are now noticed](bugs/replication/restored-files-forget-revoke.md).
+Only a witness that is not rolled back can help, and it must hear of each answer before the answer is given.
 
 ## The best that is possible
 

@@ -28,7 +28,7 @@ For 20 logs, `BenchmarkKeep` took 1.43, 1.36 and 1.48 µs, on 8 cores of a share
 ## Limits
 
 - A start uses the keepsake up. A process that is killed again before it has rejoined waits as before, and so do two that are killed together, since neither remembers the other's run.
-- A vouch lets a run join without meeting anybody. If that run is on another machine, and its only peer never meets it, the first machine's keepsake stays good for a copy from the moment of the kill. The manual says to reboot that machine.
+- A vouch lets a run join without meeting anybody. If that run is on another machine, and its only peer never meets it, the first machine's keepsake stays good for a copy from the moment of the kill. A vouch [now needs the silent peer to have stopped](bugs/replication/stale-keepsake-lets-old-disk-join.md).
 - The unit's `RemoveIPC` empties `/dev/shm` when the process ends, so the unit names a `RuntimeDirectory`. That was not run under systemd.
 
 ## The borrowed form weakened the farewell

@@ -4,7 +4,8 @@
    runs that it has met. The members may change once while the replica is away, which a majority without it has to log.
 
    A run may also join because every member has answered, or by a pass, and it then catches up. It may join by a
-   farewell (farewell.pml). An operator may vouch for the current disk, if no other machine has a keepsake.
+   farewell (farewell.pml). An operator may vouch for the current disk, if the silent peers that have not stopped
+   make no majority with it.
    A run that joins by its keepsake must have forgotten nothing.
 
    Each -D flag below removes one rule and must produce a counterexample:
@@ -58,6 +59,9 @@ byte saidIn;                    /* the run that left a farewell with the first h
 #define SAME_MEMBERS(i) (!(knowsMove & BIT(i)))
 #endif
 
+#define MAY_RUN(i) (i < peers && known[i] != 0 && known[i] != life)
+#define UNAWARE (MAY_RUN(0) + MAY_RUN(1) + MAY_RUN(2) + MAY_RUN(3))
+
 inline keep() { keptRun[machine] = life; keptDisk[machine] = disk }
 
 inline peer(i) {
@@ -102,7 +106,7 @@ end:
   :: atomic { !joined && 2 * COUNT(answered) > peers -> join() }                   /* everybody answers, or a pass */
   :: atomic { !joined && knowsMove != 0 -> join() }                                /* the new members answer */
   :: atomic { !joined && saidIn == life - 1 && disk == truth && (answered & HALF) == HALF -> join() }
-  :: atomic { !joined && disk == truth && keptRun[1 - machine] == 0 -> join() }    /* a vouch */
+  :: atomic { !joined && disk == truth && 2 * UNAWARE < peers -> join() }           /* a vouch */
   :: atomic { !joined && ENOUGH && HAS_ALL -> assert(disk == truth); join() }
   od
 }

@@ -131,6 +131,7 @@ It exits 0 if it is safe, 3 if it is not, and 1 if it could not ask.`,
 func newVouchCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
 	var note string
 	var stopped []string
+	var acceptLoss bool
 	command := &cobra.Command{
 		Use:   "vouch NODE --note TEXT",
 		Short: "Vouch that a node's disk is current, so that it stops waiting for members or the archive",
@@ -140,8 +141,11 @@ A node cannot tell its own disk from an old copy, so after a start it waits to h
 every other member. If most restarted, the group also waits to hear from the archive.
 Vouch only if you know that its disk was not restored, replaced or
 wiped: otherwise the cluster may lose effects that it confirmed, or forget a revoke.
-It holds for this start only, and goes into the audit log.`,
-		Example: `  rootfence node vouch mail-1 --note "power cut; mail-2 is lost with its rack"`,
+It holds for this start only, and goes into the audit log.
+
+Name with --stopped the silent members that you know to have stopped. One that is only cut
+off could later let an older copy of this disk join, so the vouch does not pass it.`,
+		Example: `  rootfence node vouch mail-1 --stopped mail-2 --note "power cut; mail-2 is lost with its rack"`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			reply, err := callNode(
@@ -149,7 +153,7 @@ It holds for this start only, and goes into the audit log.`,
 				cluster,
 				args[0],
 				apiv1.ClusterClient.Vouch,
-				&apiv1.VouchRequest{Node: args[0], Note: note, Stopped: stopped},
+				&apiv1.VouchRequest{Node: args[0], Note: note, Stopped: stopped, AcceptLoss: acceptLoss},
 			)
 			if err != nil {
 				return err
@@ -163,13 +167,16 @@ It holds for this start only, and goes into the audit log.`,
 				return err
 			}
 			return fmt.Errorf("nobody can vouch for %s on %s, which is empty or has lost entries; "+
-				"bring back the members that it waits for",
+				"bring back the members that it waits for or, if they are gone for good and another member has "+
+				"the data, name them with --stopped and add --accept-loss",
 				strings.Join(reply.Incomplete, ", "), args[0])
 		},
 	}
 	command.Flags().StringVar(&note, "note", "", "how you know that the disk is current, for the audit log")
 	command.Flags().Var(namesOf(&stopped), "stopped",
 		"a silent `NODE` that has stopped and is not only cut off, if the vouch asks for that")
+	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, "let an empty replica go on without the stopped "+
+		"members, which loses the effects and revokes that only they and the lost disk had")
 	requireFlags(command, "note")
 	return command
 }

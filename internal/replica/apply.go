@@ -80,6 +80,8 @@ func (r *replica) applyEntry(e *raftpb.Entry) error {
 		r.applyChange(e)
 	case kind == entryVersion:
 		return r.applyVersion(e)
+	case kind == entryReign:
+		r.reigns = withReign(r.reigns, e)
 	case kind != raftpb.EntryNormal:
 		return r.unknownEntry(e)
 	case len(e.Data) == 0:

@@ -17,6 +17,8 @@ import (
 const (
 	// checkpointFormat 1 lacks the group's version.
 	checkpointFormat = 2
+	// reignsFormat is that of a checkpoint with reigns, which only the seventh version and later ones make.
+	reignsFormat = 3
 	// maxUnsavedBytes of entries may be applied during one checkpoint, before the replica pushes back.
 	maxUnsavedBytes = 256 << 20
 	// snapshotHoldFactor raises Tuning.CatchUpBytes for a member that is catching up.
@@ -40,12 +42,17 @@ var checkpointKey = []byte{0, 'c'}
 // checkpoint says which entry a store's content belongs to. An empty store has the position zero.
 type checkpoint struct {
 	position
+	reigns  []reign
 	members membership
 	version topology.Version
 }
 
 func (c checkpoint) writeTo(w store.Writer) {
-	b := codec.AppendNumbers(nil, checkpointFormat, uint64(c.version), c.term, c.index, c.members.mapVersion)
+	b := codec.AppendNumbers(nil, checkpointFormat)
+	if len(c.reigns) > 0 {
+		b = appendReigns(codec.AppendNumbers(nil, reignsFormat), c.reigns)
+	}
+	b = codec.AppendNumbers(b, uint64(c.version), c.term, c.index, c.members.mapVersion)
 	w.Set(checkpointKey, appendNodes(appendNodes(b, c.members.voters), c.members.learners))
 }
 
@@ -54,16 +61,22 @@ func readCheckpoint(state store.Reader) (checkpoint, error) {
 	if !found {
 		return checkpoint{version: topology.FirstVersion}, nil
 	}
+	return decodeCheckpoint(value)
+}
+
+func decodeCheckpoint(value []byte) (checkpoint, error) {
 	r := &codec.Reader{Rest: value}
 	c := checkpoint{version: topology.FirstVersion}
 	switch format := r.Uvarint(); format {
 	case 1:
 	case checkpointFormat:
 		c.version = topology.Version(r.Uvarint())
+	case reignsFormat:
+		c.reigns, c.version = readReigns(r), topology.Version(r.Uvarint())
 	default:
 		return checkpoint{}, fmt.Errorf("it has format %d and this program reads up to %d; "+
 			"run the program that wrote it",
-			format, checkpointFormat)
+			format, reignsFormat)
 	}
 	c.position = readPosition(r)
 	c.members = membership{mapVersion: r.Uvarint(), voters: readNodes(r), learners: readNodes(r)}
@@ -139,7 +152,7 @@ func (r *replica) checkpointIfDue() {
 	if !due || r.saving || r.applied == r.saved.position {
 		return
 	}
-	next, changes, db := checkpoint{r.applied, r.members, r.version}, r.machine.Checkpoint(), r.stores.main
+	next, changes, db := checkpoint{r.applied, r.reigns, r.members, r.version}, r.machine.Checkpoint(), r.stores.main
 	r.saving, r.membersChanged = true, false
 	r.addUnsaved(-r.unsavedBytes)
 	r.planCheckpoint()

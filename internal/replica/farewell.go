@@ -14,8 +14,7 @@ import (
 // memory, and gives it back to the next run alone. A run that gets it from all of them is the first since the stop,
 // because no run joins without an answer from each. If its disk also matches, it has forgotten nothing.
 //
-// A vouch can have a run join without the witnesses. If they are only cut off, they would later give the farewell to
-// a backup of the stop. So the log names them, and such a vouch needs the operator's word that one has stopped.
+// A vouch can have a run join without the witnesses, but only if one of them has stopped (vouch.go).
 // model/farewell.pml checks this.
 
 const (
@@ -46,36 +45,15 @@ type parting struct {
 	farewell *farewell
 	// partedAt is the tick at which that was.
 	partedAt uint64
-	// chosen has the witnesses. They get the farewell only once the log names them.
+	// chosen has the witnesses. They get the farewell only once the log is synced.
 	chosen []topology.NodeID
 }
 
-// loggedFarewell tells the next runs who may hold a farewell for a log that ends at last.
+// loggedFarewell says who may hold a farewell for a log that ends at last. Only running programs from before the
+// seventh version use it, but stored logs have it.
 type loggedFarewell struct {
 	last      position
 	witnesses []topology.NodeID
-}
-
-// silentWitnesses returns the witnesses of this disk's farewell, if the run has yet to join and awaits them all.
-// One that has answered gives the farewell to no later run, and one that was removed is gone.
-func (rule *restartRule) silentWitnesses() []topology.NodeID {
-	f := rule.logged
-	if f == nil || rule.replica.recovery.HasJoined() || f.last != rule.replica.log.last() {
-		return nil
-	}
-	clusterMap := rule.replica.node.Map()
-	for _, id := range f.witnesses {
-		if rule.peer(id).report != nil || clusterMap.Node(id).GetRemoved() {
-			return nil
-		}
-	}
-	return f.witnesses
-}
-
-// spends reports that no farewell is left with the witnesses once those nodes have stopped.
-func spends(stopped, witnesses []topology.NodeID) bool {
-	return len(witnesses) == 0 ||
-		slices.ContainsFunc(witnesses, func(id topology.NodeID) bool { return slices.Contains(stopped, id) })
 }
 
 // SayFarewell prepares the replicas for a clean stop. They may take no further part in their groups.
@@ -170,7 +148,7 @@ func (rule *restartRule) stopFor(witnesses []topology.NodeID) {
 	r.raft = nil
 	f.term, f.last, rule.chosen = r.term, r.log.last(), witnesses
 	f.voters, f.mapVersion = r.members.voters, r.members.mapVersion
-	if r.version >= topology.FifthVersion {
+	if topology.FifthVersion <= r.version && r.version < topology.SeventhVersion {
 		rec := r.record(nil)
 		rec.farewell = &loggedFarewell{f.last, witnesses}
 		r.write(rec, nil, nil)

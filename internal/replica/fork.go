@@ -13,16 +13,16 @@ import (
 // acknowledge its entries unseen wherever this replica has committed others, and a snapshot would replace the store.
 // This disk may be the only one with what was lost, so the node stops.
 
-// ForkedError says that a group's leader has other entries than this replica has committed.
+// ForkedError says that another member of a group has other entries than this replica has committed.
 type ForkedError struct {
-	Group, Leader string
+	Group, Member string
 	Index         uint64
 }
 
 func (e *ForkedError) Error() string {
-	return fmt.Sprintf("%s leads %s with another entry %d than this node has committed, so disks were rolled back; "+
+	return fmt.Sprintf("%s has %s with another entry %d than this node has committed, so disks were rolled back; "+
 		"stop all its members, put the newest data directory back on each or empty it, and only then start them",
-		e.Leader, e.Group, e.Index)
+		e.Member, e.Group, e.Index)
 }
 
 // contradicts reports that an entry cannot be in one history with those that this replica has committed.
@@ -40,9 +40,26 @@ func (r *replica) contradicts(p position) bool {
 func (r *replica) stopsAtFork(from topology.NodeID, positions ...position) bool {
 	at := slices.IndexFunc(positions, r.contradicts)
 	if at >= 0 {
-		r.halt(&ForkedError{Group: r.group().Name, Leader: r.node.Map().NodeName(from), Index: positions[at].index})
+		r.haltAtFork(from, positions[at].index)
 	}
 	return at >= 0
+}
+
+func (r *replica) haltAtFork(member topology.NodeID, index uint64) {
+	r.halt(&ForkedError{Group: r.group().Name, Member: r.node.Map().NodeName(member), Index: index})
+}
+
+func (r *replica) stopsAtLineage(from topology.NodeID, other lineage) bool {
+	index := r.lineage().forkFrom(other)
+	if index != 0 {
+		r.haltAtFork(from, index)
+	}
+	return index != 0
+}
+
+// stopsBeforeJoining spares a replica that has joined, or one stray disk could stop a whole group that serves.
+func (rule *restartRule) stopsBeforeJoining(from topology.NodeID, a *report) bool {
+	return !rule.replica.recovery.HasJoined() && rule.replica.stopsAtLineage(from, a.lineage)
 }
 
 // appendForks looks at the entry that an append follows, and at its last one that is committed here.

@@ -85,7 +85,8 @@ func (w *writer) keep() error {
 	if !changed || memory == nil {
 		return nil
 	}
-	w.encodedKeepsakes = w.encodedKeepsakes[:0]
+	// The number of the log's last batch has the form of a keepsake of no group.
+	w.encodedKeepsakes = codec.AppendNumbers(w.encodedKeepsakes[:0], 0, 0, 0, 0, w.log.LastBatch())
 	for id, k := range w.keepsakes {
 		w.encodedKeepsakes = codec.AppendNumbers(w.encodedKeepsakes,
 			uint64(id), k.run, k.term, k.last.term, k.last.index)
@@ -93,15 +94,19 @@ func (w *writer) keep() error {
 	return memory.Keep(w.encodedKeepsakes)
 }
 
-// takeKeepsakes gives each group what the last process has kept for it.
-func takeKeepsakes(memory Keepsakes, recovered map[topology.GroupID]*recoveredLog) {
+// takeKeepsakes gives each group what the last process has kept for it, and returns that process's last batch.
+func takeKeepsakes(memory Keepsakes, recovered map[topology.GroupID]*recoveredLog) (lastBatch uint64) {
 	if memory == nil {
-		return
+		return 0
 	}
 	for r := (&codec.Reader{Rest: memory.Take()}); len(r.Rest) > 0 && !r.Failed; {
-		group := recovered[topology.GroupID(r.Uvarint())]
-		if k := (keepsake{r.Uvarint(), r.Uvarint(), readPosition(r)}); group != nil && !r.Failed {
-			group.keepsake = k
+		switch id, k := topology.GroupID(r.Uvarint()), (keepsake{r.Uvarint(), r.Uvarint(), readPosition(r)}); {
+		case r.Failed:
+		case id == 0:
+			lastBatch = k.last.index
+		case recovered[id] != nil:
+			recovered[id].keepsake = k
 		}
 	}
+	return lastBatch
 }

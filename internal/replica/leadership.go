@@ -63,7 +63,7 @@ func (r *replica) beginLeadership() {
 	for _, p := range r.restart.peers {
 		p.fitSince = 0
 	}
-	l.passes = map[topology.NodeID]promisedPass{}
+	l.passes, l.unsent = map[topology.NodeID]promisedPass{}, r.openingEntries()
 	l.role = r.machine.Lead(l)
 	r.leadership = l
 	r.publish()

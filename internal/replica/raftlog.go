@@ -29,8 +29,8 @@ func positionOf(e *raftpb.Entry) position { return position{e.GetTerm(), e.GetIn
 type raftLog struct {
 	*raft.MemoryStorage
 	snapshot func() (*raftpb.Snapshot, error)
-	// changes has the entries that change the members. After a start every tick and poll asks for those, and a walk
-	// through all that is left to replay can take longer than a tick.
+	// changes has the entries that change the members or begin a reign. After a start every tick and poll asks for
+	// those, and a walk through all that is left to replay can take longer than a tick.
 	changes []*raftpb.Entry
 }
 
@@ -53,7 +53,7 @@ func (l *raftLog) Append(entries []*raftpb.Entry) error {
 		return e.GetIndex() <= base || e.GetIndex() >= entries[0].GetIndex()
 	})
 	for _, e := range entries {
-		if e.GetType() == raftpb.EntryConfChange {
+		if e.GetType() == raftpb.EntryConfChange || e.GetType() == entryReign {
 			l.changes = append(l.changes, e)
 		}
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -88,14 +87,12 @@ type replay struct {
 	commit  uint64
 	// committed may be beyond the entries, and then it is proof of a loss.
 	committed position
-	// farewell is the last one, or nil.
-	farewell *loggedFarewell
 }
 
 func replayRecords(base position, records []record) replay {
 	p := replay{base: base, term: base.term, commit: base.index, committed: base}
 	for _, rec := range records {
-		p.term, p.farewell = max(p.term, rec.term), cmp.Or(rec.farewell, p.farewell)
+		p.term = max(p.term, rec.term)
 		p.committed = later(p.committed, rec.committed)
 		p.attach(rec.previous, rec.entries)
 		if p.has(rec.committed) {

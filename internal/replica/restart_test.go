@@ -158,7 +158,7 @@ func TestASecondRestartWaitsUntilAnOperatorVouches(t *testing.T) {
 	if s := w.node(B).status(); s.Role != replica.RoleWaiting || !slices.Equal(s.WaitingFor, []nodeID{A}) {
 		t.Fatalf("B is %+v", s)
 	}
-	if err := w.node(B).Vouch(group); err != nil {
+	if err := w.node(B).Vouch(group, A); err != nil {
 		t.Fatal(err)
 	}
 	w.resumes(B)
@@ -185,7 +185,7 @@ func TestAVouchPassesAnOlderReleaseOnlyOnceThatIsSilent(t *testing.T) {
 	}
 	w.crash(A)
 	w.run(5*time.Second, B, C)
-	if err := w.node(B).Vouch(group); err != nil {
+	if err := w.node(B).Vouch(group, A); err != nil {
 		t.Fatal(err)
 	}
 	w.resumes(B)
@@ -208,7 +208,7 @@ func TestAWrongVouchDoesNotCrashTheNode(t *testing.T) {
 	old := w.node(C).clone()
 	w.mustWrite(2, A, A, B, C)
 	w.restore(C, old, B)
-	if err := w.node(C).Vouch(group); err != nil {
+	if err := w.node(C).Vouch(group, A); err != nil {
 		t.Fatal(err)
 	}
 	w.heal(A, B, C)
@@ -331,4 +331,22 @@ func TestAWitnessThatHasSeenAMoveLetsNoBackupJoin(t *testing.T) {
 		t.Fatalf("the backup has joined: %+v", s)
 	}
 	w.heal(A, B, F, D, E)
+}
+
+func TestAnEmptyDiskPassesALostMemberOnlyIfTheLossIsAccepted(t *testing.T) {
+	w := newWorld(t, 1, 3, A, B, C)
+	w.mustWrite(3, A, A, B, C)
+	w.crash(A)
+	w.restore(B, w.node(B).emptied())
+	if err := w.node(B).AcceptLoss(group, A, C); !errors.Is(err, reason.Invalid) {
+		t.Fatalf("with nobody to copy from: %v", err)
+	}
+	w.run(2*time.Second, B, C)
+	for _, stopped := range [][]nodeID{nil, {A}} {
+		err := w.node(B).AcceptLoss(group, stopped...)
+		if w.run(3*time.Second, B, C); err != nil || w.ready(B, C) != (stopped != nil) {
+			t.Fatalf("with %v stopped it says %v, and B is %+v", stopped, err, w.node(B).status())
+		}
+	}
+	w.heal(A, B, C)
 }

@@ -75,6 +75,8 @@ type Config struct {
 	// Marks and Keepsakes may be nil.
 	Marks     Marks
 	Keepsakes Keepsakes
+	// Archives says that the machines check a suspect group against an archive, so copied disks need no vouch.
+	Archives bool
 	// Open has the state machine for each kind of group.
 	Open map[string]Open
 	// CanRun, if set, reports whether Open can make the group's machine.

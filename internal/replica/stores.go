@@ -145,7 +145,7 @@ func (s *stores) isEmpty() (empty bool) {
 }
 
 func firstCheckpoint(voters []topology.NodeID) checkpoint {
-	return checkpoint{position{1, 1}, membership{voters: sortedSet(slices.Clone(voters))}, topology.FirstVersion}
+	return checkpoint{position{1, 1}, nil, membership{voters: sortedSet(slices.Clone(voters))}, topology.FirstVersion}
 }
 
 // hasAny reports whether the group has a whole store, sound or not.

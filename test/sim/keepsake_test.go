@@ -18,6 +18,8 @@ func TestKeepsakeScripts(t *testing.T) {
 		{"a process is killed before it has caught up", three, killedUnderTheFloor},
 		{"the peer that last met it is moved out", three, lastPeerIsMovedOut},
 		{"a leader whose last entries were replaced is killed", three, formerLeaderIsKilled},
+		{"a run on another machine is vouched for", three, runElsewhereIsVouchedFor},
+		{"every disk is put back while the machines stay up", three, everyDiskIsPutBack},
 	})
 }
 
@@ -116,4 +118,39 @@ func formerLeaderIsKilled(w *world) {
 	w.kill(1)
 	w.node(1).start()
 	w.useEveryService(carrier)
+}
+
+// Node 3 is only cut off, so it would confirm the keepsake that node 2 has left on its first machine.
+func runElsewhereIsVouchedFor(w *world) {
+	carrier := w.begin()
+	w.connect(nodes(1, 2))
+	disk, kept := w.kill(2)
+	w.restore(2, disk.clone())
+	w.sleep(time.Second)
+	w.node(2).vouchFor(w.paymentService().ID)
+	w.soon(w.joined(2))
+	w.payAmong(carrier, 1, 2)
+	w.connect(nodes(2, 3))
+	w.startWith(2, disk, kept)
+	w.payAmong(carrier, 2, 3)
+}
+
+// Each node also restarts on its backup, which uses its keepsake up.
+func everyDiskIsPutBack(w *world) {
+	carrier := w.begin()
+	old, newest := map[topology.NodeID]media{}, map[topology.NodeID]media{}
+	for _, id := range nodes(1, 2, 3) {
+		old[id] = w.node(id).clone()
+	}
+	w.useEveryService(carrier)
+	w.sleep(200 * ms)
+	for _, id := range nodes(1, 2, 3) {
+		newest[id], _ = w.kill(id)
+		w.startWith(id, old[id], w.node(id).keepsakes)
+		w.restore(id, w.node(id).media)
+	}
+	w.payAmong(carrier, 1, 2, 3)
+	for _, id := range nodes(1, 2, 3) {
+		w.restore(id, newest[id])
+	}
 }

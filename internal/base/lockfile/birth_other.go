@@ -2,5 +2,5 @@
 
 package lockfile
 
-// birthTime gives none, since a copy may keep the original's on other systems.
-func birthTime(int) string { return "" }
+// BirthTime gives none, since a copy may keep the original's on other systems.
+func BirthTime(int) string { return "" }

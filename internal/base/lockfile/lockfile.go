@@ -34,7 +34,7 @@ func Take(path string) (string, error) {
 	if err == nil && len(text) == 0 {
 		text, err = extend(fd, text, rand.Text())
 	}
-	if born := birthTime(fd); err == nil && born != "" && !bytes.Contains(text, []byte(noteMark)) {
+	if born := BirthTime(fd); err == nil && born != "" && !bytes.Contains(text, []byte(noteMark)) {
 		var file unix.Stat_t
 		if err = unix.Fstat(fd, &file); err == nil {
 			text, err = extend(fd, text, fmt.Sprintf("%s%s %v", noteMark, born, file.Ctim))
@@ -72,7 +72,7 @@ func lockName(fd int, text []byte) (string, error) {
 	var file unix.Stat_t
 	err = errors.Join(err, unix.Fstat(fd, &file))
 	random, note, _ := strings.Cut(string(text), noteMark)
-	when := cmp.Or(birthTime(fd), fmt.Sprint(file.Ctim))
+	when := cmp.Or(BirthTime(fd), fmt.Sprint(file.Ctim))
 	if changed, isOwn := strings.CutPrefix(note, when+" "); isOwn {
 		when = changed
 	}

@@ -49,7 +49,7 @@ func TestALockOfTheLastReleaseKeepsItsNameOverAChown(t *testing.T) {
 	}
 	opened := must.Get(os.Open(path))
 	defer opened.Close()
-	if birthTime(int(opened.Fd())) == "" {
+	if BirthTime(int(opened.Fd())) == "" {
 		t.Skip("the file has no time of birth")
 	}
 	chown(t, path)

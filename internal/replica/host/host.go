@@ -41,7 +41,8 @@ type Config struct {
 	CanRun, CanHold func(*topology.Group) bool
 	Store           store.Options
 	Peers           replica.Peers
-	// HighestVersion is as in replica.Config.
+	// Archives and HighestVersion are as in replica.Config.
+	Archives       bool
 	HighestVersion topology.Version
 	Log            *slog.Logger
 }
@@ -101,7 +102,7 @@ func Start(config Config) (*Host, error) {
 		Self: config.Self, Map: config.Map, Shell: h.shell, Disk: data.log, Volume: data.volume,
 		Marks: data, CanRun: config.CanRun, CanHold: config.CanHold,
 		Open: h.meters.watch(config.Open), Log: config.Log, Tuning: replica.DefaultTuning(),
-		Peers: config.Peers, HighestVersion: config.HighestVersion,
+		Peers: config.Peers, HighestVersion: config.HighestVersion, Archives: config.Archives,
 	}
 	memory := KeepsakesPath(config.Map.Proto.ClusterId, config.Map.Proto.Generation, config.Self)
 	if data.keepsakes, err = openKeepsakes(memory, config.DataDir); err == nil {
@@ -118,7 +119,7 @@ func Start(config Config) (*Host, error) {
 		return nil, errors.Join(fmt.Errorf("%s: %w", config.DataDir, err), data.close())
 	}
 	h.close = sync.OnceValue(h.shutDown)
-	if err := data.noteUser(userOf(&config)); err != nil {
+	if err := errors.Join(data.noteUser(userOf(&config)), data.noteBirth()); err != nil {
 		return nil, errors.Join(fmt.Errorf("marking the data directory: %w", err), h.Close())
 	}
 	return h, nil

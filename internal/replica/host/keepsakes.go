@@ -40,7 +40,10 @@ func openKeepsakes(path, dataDir string) (k *keepsakes, err error) {
 	if err := makePrivateMemoryDir(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	_, k.found = readKeepsakes(path)
+	// Another directory's batches would make this one pass for an old copy.
+	if keptFor, content := readKeepsakes(path); keptFor == k.dataDir {
+		k.found = content
+	}
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}

@@ -60,6 +60,8 @@ type Trust uint8
 // The values of Trust.
 const (
 	Suspect Trust = iota
+	// Copy is suspect, and its own disk is known to be a copy.
+	Copy
 	Cleared
 )
 
@@ -95,6 +97,8 @@ const (
 	CatchUpFound
 	// UnreadFound: a segment or the store cannot be read, by an error that may pass.
 	UnreadFound
+	// CopyFound: a start has found that the disk is a copy.
+	CopyFound
 	// LossCovered: the members that have answered hold all that this replica may have helped to commit.
 	LossCovered
 	// Mended: its own store holds all that the group may have committed.
@@ -136,7 +140,7 @@ var transitions = [events]struct {
 	LogLoaded:       {run: change[Run]{Opening: Loaded}},
 	RoundBegins:     {run: change[Run]{Loaded: Polling, Joined: Rechecking}},
 	RoundEnds:       {run: change[Run]{Loaded: Joined, Polling: Joined, Bypassed: Joined, Rechecking: Joined}},
-	FloorReached:    {run: change[Run]{Rechecking: Joined}},
+	FloorReached:    {run: change[Run]{Rechecking: Joined}, trust: change[Trust]{Copy: Suspect}},
 	LeaderConfirmed: {run: change[Run]{Polling: Bypassed}},
 	PeerRestarted:   {run: change[Run]{Bypassed: Polling}},
 
@@ -148,13 +152,14 @@ var transitions = [events]struct {
 	LossCovered: {log: change[Log]{Short: Whole, ShortMending: Mending, ShortUnread: Unread}},
 	Mended:      {log: change[Log]{Mending: Whole, Unread: Whole}},
 
-	HistoryShown:      {trust: change[Trust]{Suspect: Cleared}},
+	CopyFound:         {trust: change[Trust]{Suspect: Copy}},
+	HistoryShown:      {trust: change[Trust]{Suspect: Cleared, Copy: Cleared}},
 	MajorityRestarted: {trust: change[Trust]{Cleared: Suspect}},
 
 	Leaves: {
 		run:   everyRunTo(Opening),
 		log:   change[Log]{Short: Whole, Mending: Whole, ShortMending: Whole, Unread: Whole, ShortUnread: Whole},
-		trust: change[Trust]{Cleared: Suspect},
+		trust: change[Trust]{Cleared: Suspect, Copy: Suspect},
 	},
 	Left:  {run: change[Run]{Opening: Absent}},
 	Halts: {run: everyRunTo(Halted)},
@@ -192,10 +197,13 @@ func (s State) HidesEntries() bool { return s.Log == Unread || s.Log == ShortUnr
 func (s State) NeedsCover() bool { return s.IsShort() || s.HidesEntries() && !s.HasJoined() }
 
 // IsSuspect reports that nothing has shown the group's disks to be current.
-func (s State) IsSuspect() bool { return s.Trust == Suspect }
+func (s State) IsSuspect() bool { return s.Trust != Cleared }
+
+// IsCopy reports that the disk is known to be a copy, and has not caught up since.
+func (s State) IsCopy() bool { return s.Trust == Copy }
 
 func (s State) String() string {
 	runs := [...]string{"opening", "loaded", "polling", "bypassed", "joined", "rechecking", "absent", "halted"}
 	logs := [...]string{"whole", "short", "mending", "short and mending", "unread", "short and unread"}
-	return runs[s.Run] + ", " + logs[s.Log] + ", " + [...]string{"suspect", "cleared"}[s.Trust]
+	return runs[s.Run] + ", " + logs[s.Log] + ", " + [...]string{"suspect", "a copy", "cleared"}[s.Trust]
 }

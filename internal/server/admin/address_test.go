@@ -106,7 +106,7 @@ func TestAVouchReachesANodeThatWasMovedOffline(t *testing.T) {
 		r.serve(n.Name)
 	}
 	for _, n := range r.File.Nodes[:2] {
-		r.await("node vouch --note lost "+n.Name, "no longer waits in control")
+		r.await("node vouch --note lost --stopped authority-2 "+n.Name, "no longer waits in control")
 	}
 }
 

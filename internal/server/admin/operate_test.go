@@ -126,7 +126,9 @@ func TestVouchingEndsTheWaitForADeadMember(t *testing.T) {
 	) {
 		t.Errorf("vouching with an unknown key gave %v", err)
 	}
-	if said := r.run("node vouch authority-1 --note clean-reboot"); !strings.Contains(said, "control") ||
+	r.refused("node vouch authority-1 --note clean-reboot", "vouch with --stopped authority-2")
+	said := r.run("node vouch authority-1 --note clean-reboot --stopped authority-2")
+	if !strings.Contains(said, "control") ||
 		!strings.Contains(said, "tickets.0") {
 		t.Errorf("vouching said %q", said)
 	}
@@ -148,7 +150,7 @@ func TestAVouchPassesTheWitnessOfACleanStopOnlyIfThatHasStopped(t *testing.T) {
 	r.await("status", "control on authority-1 waits to hear from authority-0")
 	r.refused("node vouch authority-1 --note lost", "vouch with --stopped authority-0")
 	r.await("node vouch authority-1 --note lost --stopped authority-0", "no longer waits in control")
-	r.await("node vouch authority-2 --note lost", "no longer waits in control")
+	r.await("node vouch authority-2 --note lost --stopped authority-0", "no longer waits in control")
 	r.await("audit --action vouch", "lost (stopped: authority-0)")
 }
 

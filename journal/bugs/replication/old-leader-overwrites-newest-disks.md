@@ -14,4 +14,4 @@ The error of a rollback now says to stop all of the group's nodes first.
 
 **Test.** `TestAMemberOnOldDisksOverwritesNoCommittedEntry`.
 
-**Not covered.** Entries are compared by term and index. So the fork is missed if the backup has repeated the lost terms, or has run so far that it sends a snapshot beyond all that was lost.
+**Later.** Terms and indexes [proved not to be enough](backup-overwrites-newest-disks.md).

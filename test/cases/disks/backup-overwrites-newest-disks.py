@@ -1,4 +1,4 @@
-# mark: open
+# mark: by-hand
 """All three sinks were put back from a backup, which then took work. The operator sees the mistake, and puts the newest
 disks back on the two followers while the leader runs on. Those disks are the only copy of ten confirmed effects, so they must
 neither be overwritten nor follow that leader. At the end all three are stopped, and the third is emptied, as a fork's error says.
@@ -52,6 +52,8 @@ with Cluster() as c:
     c.kill(*c.sinks)
     c.empty(third)
     c.start(*c.sinks)
+    if not c.ready(*c.sinks, leaders=True, seconds=10):  # The newest disks are copies too.
+        c.must_run("node", "vouch", two[0], "--note", "the newest")
     rows = c.ledger("run", 30) or give_up("no ledger")
     if lost := sum(r not in rows for r in receipts):
         harm.append(f"{lost} of 10 confirmed effects are gone from the newest disks")

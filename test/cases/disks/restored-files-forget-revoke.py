@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Every node's files are put back from a backup with an ordinary copy, on machines that have not rebooted. Each node could
 tell: its directory is new, and its keepsake is ahead of its disk. A root whose revoke was acknowledged must not act again.
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Sink-0 is killed, and its disk is copied to another machine, where it starts. sink-2 is cut off, so the operator vouches
 for that disk, truthfully. sink-0 and sink-1 confirm ten effects, and then both their machines lose power. sink-0 is started on
 its first machine again, on the disk that it left there. It must wait for sink-1, which has everything.
@@ -22,7 +22,11 @@ with Cluster(before_bootstrap=links.attach) as c:
     c.reboot("sink-0")
     c.start("sink-0")
     time.sleep(3)
-    c.must_run("node", "vouch", "sink-0", "--note", "its current disk, on another machine")
+    vouch = ["node", "vouch", "sink-0", "--note", "its current disk, on another machine"]
+    if c.run(*vouch)[0]:  # The operator does what the refusal asks for.
+        c.kill("sink-2")
+        c.must_run(*vouch, "--stopped", "sink-2")
+        c.start("sink-2")
     receipts = [c.receipt(token, f"key-{i}") for i in range(10)]
 
     c.kill("sink-0", "sink-1")

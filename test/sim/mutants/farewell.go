@@ -14,6 +14,6 @@ var farewellMutants = []mutant{
 	}},
 	{"FAREWELL_UNDER_FLOOR", []edit{{farewell, "rule.underFloor(r.log.last()) || ", ""}}},
 	{"FAREWELL_ACROSS_MOVE", []edit{{"internal/replica/restart.go", "r.farewellOf(p)", "p.left"}}},
-	{"VOUCH_PASSES_FAREWELL", []edit{{farewell, "\treturn f.witnesses\n", "\treturn nil\n"}}},
+	{"VOUCH_PASSES_FAREWELL", []edit{{"internal/replica/vouch.go", "\treturn running\n", "\treturn nil\n"}}},
 	{"NO_FAREWELL", []edit{{farewell, "\t\trule.stopFor(up)\n", ""}}},
 }
