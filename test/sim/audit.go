@@ -31,7 +31,7 @@ func (w *world) audit() {
 	})
 	each(w, h.Carriers, func(carrier *history.Carrier) {
 		if carrier.Live() {
-			w.useEveryService(carrier)
+			w.useEveryServiceWhile(carrier, carrier.Live) // One that has finished may be sealed at any time.
 		}
 	})
 	each(w, h.Roots, func(root *history.Root) {

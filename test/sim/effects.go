@@ -111,6 +111,10 @@ func (w *world) attempt(e *history.Effect, payload string, h habits) bool {
 
 // useEveryService insists on a new effect at each of a live carrier's services.
 func (w *world) useEveryService(carrier *history.Carrier) {
+	w.useEveryServiceWhile(carrier, func() bool { return true })
+}
+
+func (w *world) useEveryServiceWhile(carrier *history.Carrier, mustAct func() bool) {
 	for _, name := range carrier.Services {
 		e := w.history.Effect(carrier, name, w.name("key"))
 		w.persist(e, func() bool {
@@ -118,7 +122,7 @@ func (w *world) useEveryService(carrier *history.Carrier) {
 				e = w.history.Effect(carrier, name, w.name("key"))
 			}
 			w.attempt(e, "pay", habits{})
-			return e.Receipt != nil && e.Receipt.Outcome == ident.Committed
+			return e.Receipt != nil && e.Receipt.Outcome == ident.Committed || !mustAct()
 		})
 	}
 }
