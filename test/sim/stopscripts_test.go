@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/test/sim/history"
 )
 
@@ -28,6 +30,7 @@ func TestStopScripts(t *testing.T) {
 		{"a family that two roots share is stopped", three, sharedFamilyIsStopped},
 		{"only a shared carrier's home is asked to stop it", three, onlyHomeIsAsked},
 		{"only the home of a carrier whose birth root has ended is asked", three, onlyAnEndedHomeIsAsked},
+		{"the first order to a carrier's holder is lost", three, firstOrderIsLost},
 		{"a grandchild moves without its parent", three, grandchildMovesWithoutItsParent},
 		{"a descendant that was born elsewhere comes to a stop's root", three, descendantComesBack},
 		{"a shared carrier finishes", three, sharedCarrierFinishes},
@@ -131,6 +134,23 @@ func descendantComesBack(w *world) {
 	w.revoke(second)
 	w.stopToTheEnd(first, top)
 	w.pay(7, descendant)
+}
+
+// The home shard hears that the holder is live before it repeats the order.
+func firstOrderIsLost(w *world) {
+	first, carrier := w.agent()
+	w.rebind(w.rootIn(1), carrier)
+	leadsAShard := func(id topology.NodeID) bool {
+		return slices.ContainsFunc(w.layout.Shards, func(shard *topology.Group) bool {
+			return w.node(shard.Members[0]).status(shard.ID).Leader == id
+		})
+	}
+	w.dropDetours()
+	w.network.cut(100*ms, false, func(from, to topology.NodeID) bool {
+		return from != to && leadsAShard(from) && leadsAShard(to)
+	})
+	w.stopToTheEnd(first, carrier)
+	w.pay(7, carrier)
 }
 
 // No release is due under a birth root whose revoke is over, so nothing but the order itself can reach the holder.
