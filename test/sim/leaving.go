@@ -58,7 +58,7 @@ func (w *world) interruptMoves() {
 		if !w.stormy {
 			return
 		}
-		if w.chance(0.7) { // The copying is slow.
+		if w.chance(0.7) && spares[1].process != nil { // The copying is slow.
 			spares[1].process.pause(time.Second)
 		}
 		w.move(w.layout.Group(id), spares[0].id, spares[1].id)
