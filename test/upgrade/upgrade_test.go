@@ -309,9 +309,17 @@ func (s *site) certify(root string, epoch int, accepted ...uint64) {
 func (s *site) finishLiveRoot(root string, round upgrade.Round) {
 	s.pay(round.Worker, "new", 1, 71)
 	check := upgrade.Call{To: upgrade.Jobs, Method: "Sink/CheckPermit", Request: upgrade.Object{"permit": round.Permit}}
-	if s.do(check)["proceed"] != true {
-		s.t.Errorf("the open permit of %s may not proceed", root)
-	}
+	// A new leader tells no holder to proceed until it has its view.
+	must.Do(s.t, upgrade.Eventually(func() error {
+		answer := s.do(check)
+		if answer["fenced"] == true {
+			s.t.Fatalf("the open permit of %s is fenced", root)
+		}
+		if answer["proceed"] != true {
+			return fmt.Errorf("the open permit of %s may not proceed", root)
+		}
+		return nil
+	}))
 	s.do(upgrade.Settle(round.Permit, "committed"))
 	s.do(upgrade.Settle(upgrade.Text(s.do(upgrade.Admit(round.Worker, "new", "first")), "permit"), "committed"))
 	newcomer := upgrade.Text(s.do(upgrade.Spawn(round.RootToken, "newcomer")), "carriers", 0, "token")
