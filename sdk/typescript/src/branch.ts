@@ -1,4 +1,5 @@
 // One carrier of a run, as its own process knows it. The services fence; this only spares work that they would refuse.
+import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { CarrierSpec, Client } from "./client.js";
 import { messageOf, RootfenceError, reasonOf, warn } from "./errors.js";
@@ -89,8 +90,8 @@ export class Branch {
     if (this.ended) throw this.ended;
   }
 
-  /** Makes a call with the token, and repeats it while the root is suspended. */
-  async use<T>(call: (token: string) => Promise<T>, signal?: AbortSignal): Promise<T> {
+  /** Makes a call with the token, and repeats it while the root is suspended. A `lent` call may use other tokens too. */
+  async use<T>(call: (token: string) => Promise<T>, signal?: AbortSignal, { lent = false } = {}): Promise<T> {
     for (;;) {
       this.throwIfEnded();
       signal?.throwIfAborted();
@@ -101,7 +102,8 @@ export class Branch {
         return answer;
       } catch (error) {
         if (!(error instanceof RootfenceError)) throw error;
-        if (error.reason === "REVOKED") await this.#end(token, error, signal);
+        const isOthers = lent && error.reason === "REVOKED" && (await this.#outlives(randomUUID(), signal));
+        if (error.reason === "REVOKED" && !isOthers) await this.#end(token, error, signal);
         // After an attempt that had no answer, the client reports the suspension as the cause.
         const refusal = error.cause instanceof RootfenceError ? error.cause : error;
         if (refusal.reason !== "SUSPENDED") throw error;
@@ -176,14 +178,19 @@ export class Branch {
     await Promise.all([...this.#tasks.values()].map((task) => task.#finishing ?? task.#tasksFinishes()));
   }
 
-  /** A refusal does not say whether the parent is revoked too. The spawn of a new name does, and needs no key. */
+  /** Returns whether the spawn of a new name has shown that this carrier lives. That needs no key. */
+  #outlives(other: string | number, signal?: AbortSignal): Promise<boolean> {
+    const probe = this.child({ name: `outlived ${other}`, kind: "call" });
+    return probe.token(signal).then(
+      () => probe.finish().then(() => true),
+      () => false,
+    );
+  }
+
+  /** A refusal does not say whether the parent is revoked too. */
   async #end(token: string, refusal: RootfenceError, signal?: AbortSignal): Promise<void> {
     if (typeof this.#origin !== "string" && this !== this.tree.top) {
-      const probe = this.#origin.parent.child({ name: `outlived ${parseToken(token).ordinal}`, kind: "call" });
-      await probe.token(signal).then(
-        () => probe.finish(),
-        () => {},
-      );
+      await this.#origin.parent.#outlives(parseToken(token).ordinal, signal);
     }
     this.#revoked = refusal;
   }

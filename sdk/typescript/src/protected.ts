@@ -7,8 +7,8 @@ const maxRedirects = 20;
 const redirects = [301, 302, 303, 307, 308];
 const bodyHeaders = ["Content-Type", "Content-Length", "Content-Encoding", "Content-Language", "Content-Location"];
 
-/** The errors of requests that a redirect led to. The request before each has reached the API. */
-export const afterRedirect = new WeakSet<Error>();
+/** The answers and errors of requests that a redirect led to. The request before each has reached the API. */
+export const afterRedirect = new WeakSet<Response | Error>();
 
 /**
  * Returns a `fetch` that sends the service's part of the token only to the proxies at these URLs. Any other request
@@ -47,10 +47,12 @@ export function protectedFetch(token: string, service: string, ...proxyUrls: str
       headers.delete("Content-Type"); // The form is encoded anew, with another boundary.
     }
     if (!origins.includes(target.origin)) for (const name of ["Authorization", "Cookie"]) headers.delete(name);
-    return send(target, next, hops + 1).catch((error) => {
+    const last = await send(target, next, hops + 1).catch((error) => {
       if (error instanceof Error) afterRedirect.add(error);
       throw error;
     });
+    afterRedirect.add(last);
+    return last;
   }
   return (input, init) => send(input, init, 0);
 }

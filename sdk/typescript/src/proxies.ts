@@ -2,6 +2,7 @@
 import { request as httpRequest } from "node:http";
 import { request as httpsRequest } from "node:https";
 import { setTimeout as sleep } from "node:timers/promises";
+import { isReadMethod } from "./classify.js";
 import { persist } from "./client.js";
 import { messageOf, RootfenceError } from "./errors.js";
 import { originOf } from "./node.js";
@@ -35,7 +36,7 @@ export class Proxies {
   }
 
   /** The body must be one that can be sent again. */
-  async send(token: string, url: URL, init: RequestInit & { headers: Headers }): Promise<Response> {
+  async send(token: string, url: URL, init: RequestInit & { method: string; headers: Headers }): Promise<Response> {
     const fetch = protectedFetch(token, this.#service, ...this.#origins);
     const attempt = async () => {
       const chosen = this.#chosen;
@@ -48,7 +49,7 @@ export class Proxies {
       try {
         const response = await fetch(this.#origins[chosen] + url.pathname + url.search, { ...init, signal });
         if (response.body) signalsOf.set(response.body, [init.signal, signal]);
-        return await unlessRefused(response);
+        return await unlessRefused(response, init.method);
       } catch (error) {
         const known = error instanceof RootfenceError;
         if (!known || error.kind !== "final") this.#chosen = (chosen + 1) % this.#origins.length;
@@ -119,9 +120,12 @@ export function noProxy(service: string): RootfenceError {
   return new RootfenceError("INVALID", `the service ${quote(service)} has no proxy; name it in the option proxies`);
 }
 
-async function unlessRefused(response: Response): Promise<Response> {
+async function unlessRefused(response: Response, method: string): Promise<Response> {
   const reason = response.headers.get("Rootfence-Reason");
   if (!reason) return response;
   const problem = (await response.json().catch(() => null)) as { detail?: string } | null;
-  throw new RootfenceError(reason, problem?.detail ?? `the proxy answered ${response.status}`);
+  const refusal = new RootfenceError(reason, problem?.detail ?? `the proxy answered ${response.status}`);
+  if (!afterRedirect.has(response) || isReadMethod(method)) throw refusal;
+  const message = `the API got the write, and the request to which it redirected got ${refusal.message}`;
+  throw new RootfenceError(refusal.kind === "final" ? "ANSWER_UNAVAILABLE" : "OUTCOME_UNKNOWN", message, refusal);
 }

@@ -7,6 +7,7 @@ import type { CarrierSpec } from "./client.js";
 import { RootfenceError } from "./errors.js";
 import { payloadOf, type Receipt } from "./messages.js";
 import { digest, Order, Places, type Write } from "./places.js";
+import { afterRedirect } from "./protected.js";
 import { hasKey, keyHeader, keyHeaders, noProxy, type Proxies } from "./proxies.js";
 import type { Seals } from "./seals.js";
 import { parseToken, protectedHeaders } from "./token.js";
@@ -46,15 +47,16 @@ export class Work {
     if (!proxies) throw noProxy(service);
     const url = proxies.urlOf(path);
     const request = new Request(url, init);
-    const { method, headers } = request;
+    // The options may be a Request, whose fields a spread does not copy.
+    const { method, headers, redirect } = request;
     for (const name of keyHeaders) if (headers.get(name) === "") headers.delete(name);
     const read = request.body ? request.arrayBuffer() : Promise.resolve(null);
     const send = async (key?: string) => {
       const body = await read;
-      return this.use((token) => {
+      return this.#branch.use((token) => {
         if (key !== undefined) headers.set(keyHeader, protectedHeaders(token, service, key)[keyHeader] as string);
-        return proxies.send(token, url, { ...init, headers, body });
-      }, init.signal);
+        return proxies.send(token, url, { ...init, method, headers, body, redirect, signal: init.signal });
+      }, init.signal ?? undefined);
     };
     const key = init.key ?? undefined;
     if (key !== undefined || hasKey(headers) || isReadMethod(method)) return send(key);
@@ -63,7 +65,8 @@ export class Work {
       { service, target: digest(service, method, url.href), content },
       send,
     );
-    if (answer.status < 400 || answer.headers.get("Rootfence-Outcome") === "refused") return watched(answer, giveBack);
+    const isRefused = answer.headers.get("Rootfence-Outcome") === "refused" && !afterRedirect.has(answer);
+    if (answer.status < 400 || isRefused) return watched(answer, giveBack);
     giveBack();
     return answer;
   }
@@ -71,7 +74,10 @@ export class Work {
   /** Makes an effect at a service that takes `Client.commit`. */
   async commit(service: string, payload: Uint8Array | string, { key, signal }: EffectOptions = {}): Promise<Receipt> {
     const send = (key: string) =>
-      this.use((token) => this.#branch.tree.client.commit(service, { token, key, payload }), signal);
+      this.#branch.use(
+        (token) => this.#branch.tree.client.commit(service, { token, key, payload }),
+        signal ?? undefined,
+      );
     if (key !== undefined && key !== null) return send(key);
     const content = Promise.resolve(contentOf(payloadOf({ payload })));
     const { answer, giveBack } = await this.#keyed({ service, target: service, content }, send);
@@ -81,7 +87,7 @@ export class Work {
 
   /** Lends the token to any other call, such as a guard's. The call is repeated while it throws SUSPENDED. */
   use<T>(call: (token: string) => Promise<T>, signal?: AbortSignal | null): Promise<T> {
-    return this.#branch.use(call, signal ?? undefined);
+    return this.#branch.use(call, signal ?? undefined, { lent: true });
   }
 
   /** Runs a part of the work under a new carrier. */

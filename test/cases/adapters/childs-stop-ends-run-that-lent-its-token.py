@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A run lends its token with `use` to code that spawns a helper. The operator stops only that helper, and the run catches
 the helper's REVOKED. The run must go on. With --control the error is caught inside `use`."""
 

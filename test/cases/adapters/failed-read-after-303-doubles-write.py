@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The API makes an order and answers 303, and its replica does not have that order yet. So the SDK returns a 404 for the
 write, and the tool sends it again. With --control the replica answers 503 in place of 404."""
 

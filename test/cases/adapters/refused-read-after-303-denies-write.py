@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The API makes an order, and answers 303. The proxy refuses the read that the SDK then makes by itself.
 
 The SDK must not report that refusal as the write's. In "scope" the carrier may only POST /orders. In "revoke" the root is

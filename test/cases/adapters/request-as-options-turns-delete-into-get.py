@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A TypeScript tool passes a Request as the options of current().fetch, as one can with fetch, and as a wrapper for an HTTP
 library that hands over Requests would. The API must get its DELETE, or the call must fail. With --control the options are plain."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A sub-agent's other middleware reviews its answer in after_agent, and sends it back to the model. The root is long-lived,
 so it seals what has finished. With --control the review is in after_model."""
 

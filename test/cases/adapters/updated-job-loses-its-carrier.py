@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A run adds a delayed BullMQ job, and corrects it with updateData. With --control it does not."""
 
 from rig import main, until

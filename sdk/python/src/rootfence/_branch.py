@@ -2,6 +2,7 @@
 
 import random
 import threading
+import uuid
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -101,8 +102,8 @@ class Branch:
         if ended := self.ended:
             raise Error(ended.reason, ended.message, ended.details)
 
-    def use(self, call: Callable[[str], T]) -> T:
-        """Make a call with the token, and repeat it while the root is suspended."""
+    def use(self, call: Callable[[str], T], *, lent: bool = False) -> T:
+        """Make a call with the token, and repeat it while the root is suspended. A `lent` call may use others too."""
         while True:
             self.raise_if_ended()
             token = self.token()
@@ -111,7 +112,7 @@ class Branch:
                 self._has_called = True
                 return answer
             except Error as error:
-                if error.reason == "REVOKED":
+                if error.reason == "REVOKED" and not (lent and self._outlives(uuid.uuid4())):
                     self._end(token, error)
                 # After an attempt that had no answer, the client reports the suspension as the cause.
                 refusal = error.__cause__ if isinstance(error.__cause__, Error) else error
@@ -184,11 +185,16 @@ class Branch:
             if not self.ended and error.reason != "SUSPENDED":
                 log.warning("a finish was not recorded: %s", error)
 
+    def _outlives(self, other: object) -> bool:
+        """Return whether the spawn of a new name has shown that this carrier lives. That needs no key."""
+        probe = self.child(CarrierSpec(f"outlived {other}", INHERITED, "call"))
+        with suppress(Error):
+            probe.token()
+            probe.finish()
+        return probe.is_spawned
+
     def _end(self, token: str, refusal: Error) -> None:
-        """A refusal does not say whether the parent is revoked too. The spawn of a new name does, and needs no key."""
+        """A refusal does not say whether the parent is revoked too."""
         if not isinstance(self._origin, str) and self is not self.tree.top:
-            probe = self._origin[0].child(CarrierSpec(f"outlived {parse_token(token).ordinal}", INHERITED, "call"))
-            with suppress(Error):
-                probe.token()
-                probe.finish()
+            self._origin[0]._outlives(parse_token(token).ordinal)
         self._revoked = refusal

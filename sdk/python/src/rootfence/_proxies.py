@@ -15,6 +15,7 @@ from urllib.error import HTTPError, URLError
 from urllib.parse import quote
 from urllib.request import Request
 
+from ._classify import is_read_method
 from ._client import _RETRY_FOR, _persist
 from ._errors import Error
 from ._node import parse_url
@@ -35,6 +36,8 @@ class Response:
     status: int
     headers: Message
     body: bytes
+    redirected: bool = False
+    """It answers the request that a redirect led to."""
 
     def json(self) -> Any:
         return json.loads(self.body)
@@ -66,12 +69,11 @@ class Proxies:
             except HTTPError as failure:
                 answer = failure
             except URLError as failure:
-                # urllib marks a request that has been redirected, and so has reached the API.
-                if isinstance(failure.reason, _UNREACHED) and not hasattr(request, "redirect_dict"):
+                if isinstance(failure.reason, _UNREACHED) and not _is_redirected(request):
                     raise Error("UNAVAILABLE", f"no proxy could be reached: {failure}") from None
                 raise
             with answer:
-                return Response(answer.status, answer.headers, answer.read())
+                return Response(answer.status, answer.headers, answer.read(), _is_redirected(request))
 
         def attempt() -> Response:
             chosen = self._chosen
@@ -80,6 +82,8 @@ class Proxies:
                 if "Rootfence-Reason" not in response.headers:
                     return response
                 error = _refusal(response)
+                if response.redirected and not is_read_method(method):
+                    error = _after_write(error)
             except Error as unsent:
                 error = unsent
             except (OSError, HTTPException) as failure:
@@ -119,6 +123,18 @@ class Proxies:
         except (OSError, HTTPException):
             return False
         return True
+
+
+def _is_redirected(request: Request) -> bool:
+    """urllib marks a request that has been redirected, and so has reached the API."""
+    return hasattr(request, "redirect_dict")
+
+
+def _after_write(refusal: Error) -> Error:
+    reason = "ANSWER_UNAVAILABLE" if refusal.kind == "final" else "OUTCOME_UNKNOWN"
+    error = Error(reason, f"the API got the write, and the request to which it redirected got {refusal}")
+    error.__cause__ = refusal
+    return error
 
 
 def no_proxy(service: str) -> Error:

@@ -66,7 +66,7 @@ class Work:
 
     def use(self, call: Callable[[str], T]) -> T:
         """Lend the token to any other call, such as a guard's. The call is repeated while it raises SUSPENDED."""
-        return self.branch.use(call)
+        return self.branch.use(call, lent=True)
 
     def delegate(
         self, name: str, *, services: Sequence[str] | None = None, allow: Sequence[str] | None = None
@@ -143,11 +143,13 @@ class Work:
             return self._proxies[service].send(token, method, path, body, headers | keyed, timeout)
 
         def is_settled(response: Response) -> bool:
-            return response.status < 400 or response.headers["Rootfence-Outcome"] == "refused"
+            return response.status < 400 or (
+                response.headers["Rootfence-Outcome"] == "refused" and not response.redirected
+            )
 
         key = options.get("key")
         if key is not None or headers.keys() & KEY_HEADERS or is_read_method(method):
-            return nullcontext(lambda: self.use(lambda token: send(token, key)))
+            return nullcontext(lambda: self.branch.use(lambda token: send(token, key)))
         return self._keyed(service, digest(service, method, path, (body or b"").hex()), send, is_settled)
 
     def _commit(self, service: str, payload: bytes | str, key: str | None) -> _Call[Receipt]:
@@ -158,7 +160,7 @@ class Work:
             return receipt.outcome in ("committed", "declined", "refused", "read")
 
         if key is not None:
-            return nullcontext(lambda: self.use(lambda token: send(token, key)))
+            return nullcontext(lambda: self.branch.use(lambda token: send(token, key)))
         return self._keyed(service, digest(service, to_bytes(payload).hex()), send, is_settled)
 
     @contextmanager
@@ -178,7 +180,7 @@ class Work:
             # Side by side, a write that has moved would be out before an earlier one's KEY_REUSED came.
             if earlier and self.branch.tree.is_retry:
                 earlier.wait()
-            answer = self.use(lambda token: send(token, key))
+            answer = self.branch.use(lambda token: send(token, key))
             settled = is_settled(answer)
             return answer
 
