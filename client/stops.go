@@ -32,3 +32,10 @@ func (c *Client) FinishCarrier(
 	}
 	return c.writer(own.Carrier.Birth.Name()).FinishCarrier(ctx, request)
 }
+
+// CheckCarrier says whether a token's carrier is known to have ended. It needs no key, and is no fence.
+func (c *Client) CheckCarrier(
+	ctx context.Context, request *apiv1.CheckCarrierRequest,
+) (*apiv1.CheckCarrierResponse, error) {
+	return c.reader("").CheckCarrier(ctx, request)
+}

@@ -278,8 +278,10 @@ func (x *CarrierSpec) GetAllow() []string {
 }
 
 type CheckCarrierRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// If the token is a sealed one, the service that it was sealed for.
+	SealedFor     string `protobuf:"bytes,2,opt,name=sealed_for,json=sealedFor,proto3" json:"sealed_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,10 +323,19 @@ func (x *CheckCarrierRequest) GetToken() string {
 	return ""
 }
 
+func (x *CheckCarrierRequest) GetSealedFor() string {
+	if x != nil {
+		return x.SealedFor
+	}
+	return ""
+}
+
 type CheckCarrierResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The carrier's first root is revoked, and no other root holds it. False does not say that it may act.
-	Revoked       bool `protobuf:"varint,1,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked bool `protobuf:"varint,1,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// The carrier will make no new effect: it is revoked, stopped or sealed.
+	Ended         bool `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +373,13 @@ func (*CheckCarrierResponse) Descriptor() ([]byte, []int) {
 func (x *CheckCarrierResponse) GetRevoked() bool {
 	if x != nil {
 		return x.Revoked
+	}
+	return false
+}
+
+func (x *CheckCarrierResponse) GetEnded() bool {
+	if x != nil {
+		return x.Ended
 	}
 	return false
 }
@@ -2648,11 +2666,14 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bservices\x18\x03 \x03(\tR\bservices\x12\x15\n" +
-	"\x05allow\x18\xc0\x02 \x03(\tR\x05allow\"+\n" +
+	"\x05allow\x18\xc0\x02 \x03(\tR\x05allow\"J\n" +
 	"\x13CheckCarrierRequest\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"0\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1d\n" +
+	"\n" +
+	"sealed_for\x18\x02 \x01(\tR\tsealedFor\"F\n" +
 	"\x14CheckCarrierResponse\x12\x18\n" +
-	"\arevoked\x18\x01 \x01(\bR\arevoked\"[\n" +
+	"\arevoked\x18\x01 \x01(\bR\arevoked\x12\x14\n" +
+	"\x05ended\x18\x02 \x01(\bR\x05ended\"[\n" +
 	"\fSpawnRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x125\n" +
 	"\bcarriers\x18\x02 \x03(\v2\x19.rootfence.v1.CarrierSpecR\bcarriers\"6\n" +

@@ -118,5 +118,19 @@ func (i *inserting) InsertMany(ctx context.Context, jobs []*rivertype.JobInsertP
 			return nil, err
 		}
 	}
-	return insert(ctx)
+	results, err := insert(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, result := range results {
+		if result == nil || !result.UniqueSkippedAsDuplicate { // InsertManyFast has no results.
+			continue
+		}
+		if fence, _ := i.fences.of(result.Job.Kind); fence != nil {
+			if err := fence.checkStandIn(ctx, result.Job); err != nil {
+				return nil, inWorker(ctx, err)
+			}
+		}
+	}
+	return results, nil
 }

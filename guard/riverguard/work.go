@@ -56,12 +56,12 @@ func (f *Fence) work(ctx context.Context, job *rivertype.JobRow, work func(conte
 	if err != nil {
 		return err
 	}
-	token, usedKeys, err := f.openCarrier(ctx, job)
+	c, usedKeys, err := f.openCarrier(ctx, job)
 	if err != nil {
 		return err
 	}
 	effect := guard.Effect{
-		Token: token, Payload: job.EncodedArgs, Distinct: true,
+		Token: c.Token, Payload: job.EncodedArgs, PayloadDigest: c.Digest, Distinct: true,
 		Operation: job.Kind, Call: callpattern.ToolPrefix + job.Kind,
 	}
 	d := &delivery{keys: keys{f.Guard, effect, fmt.Sprint("job ", job.ID), usedKeys}, steps: steps}
@@ -72,7 +72,7 @@ func (f *Fence) work(ctx context.Context, job *rivertype.JobRow, work func(conte
 		}
 	}()
 	if d.begin(ctx) {
-		return d.report(ctx, d.run(ctx, work))
+		return afterRefusedInsert(d.report(ctx, d.run(ctx, work)))
 	}
 	if err = d.report(ctx, nil); err == nil {
 		steps.skipAll()
@@ -80,21 +80,21 @@ func (f *Fence) work(ctx context.Context, job *rivertype.JobRow, work func(conte
 	return err
 }
 
-// openCarrier returns the job's token, or else what River is to do with the job.
-func (f *Fence) openCarrier(ctx context.Context, job *rivertype.JobRow) (token string, used uint64, err error) {
+// openCarrier returns the job's carrier with its token, or else what River is to do with the job.
+func (f *Fence) openCarrier(ctx context.Context, job *rivertype.JobRow) (c carrier, used uint64, err error) {
 	if f.Guard == nil {
-		return "", 0, errors.New("the riverguard.Fence has no Guard; set it in a client that works jobs")
+		return c, 0, errors.New("the riverguard.Fence has no Guard; set it in a client that works jobs")
 	}
-	c, used, err := readMetadata(job)
+	c, used, err = readMetadata(job)
 	if err != nil {
-		return "", 0, err
+		return c, 0, err
 	}
 	if c.Version == sealedVersion {
 		if c.Token, err = f.Guard.OpenToken(ctx, c.Sealed); err != nil {
-			return "", 0, refused(err)
+			return c, 0, refused(err)
 		}
 	}
-	return c.Token, used, nil
+	return c, used, nil
 }
 
 // begin reports whether the worker may run. If not, d.end says why.
@@ -246,11 +246,13 @@ func (e ending) unlessDone() error {
 }
 
 // refused tells River what to do with a job whose effect was not tried.
-func refused(err error) error {
+func refused(err error) error { return refusedFor(reason.Of(err), err) }
+
+func refusedFor(r reason.Reason, err error) error {
 	if _, cancels := errors.AsType[*rivertype.JobCancelError](err); cancels {
 		return err
 	}
-	switch r := reason.Of(err); {
+	switch {
 	case r == reason.Revoked, r == reason.KeyReused:
 		return river.JobCancel(err)
 	case r.Temporary(), r.Uncertain():

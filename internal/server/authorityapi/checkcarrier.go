@@ -14,7 +14,14 @@ import (
 func (a *Server) CheckCarrier(
 	ctx context.Context, r *apiv1.CheckCarrierRequest,
 ) (*apiv1.CheckCarrierResponse, error) {
-	carrier, err := a.bearerOf(r.Token)
+	text := r.Token
+	if r.SealedFor != "" && a.config.Authority {
+		var err error
+		if text, err = a.config.Keyring.Open(text, r.SealedFor); err != nil {
+			return nil, err
+		}
+	}
+	carrier, err := a.bearerOf(text)
 	if err != nil {
 		return nil, err
 	}
@@ -24,5 +31,7 @@ func (a *Server) CheckCarrier(
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.CheckCarrierResponse{Revoked: slices.Equal(answer.Ended, []bool{true, true})}, nil
+	revoked := slices.Equal(answer.Ended, []bool{true, true})
+	ended := revoked || slices.Equal(answer.Ended, []bool{false, true})
+	return &apiv1.CheckCarrierResponse{Revoked: revoked, Ended: ended}, nil
 }

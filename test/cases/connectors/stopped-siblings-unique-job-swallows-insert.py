@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A live carrier's unique job must be worked, although a stopped sibling had inserted an equal one.
 
 `looper` inserts the job and is stopped. Only then does `sibling` insert it, and a worker starts.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A suspension must only delay a job.
 
 The job has one attempt, its kind is in OnlyAct, and its transaction enqueues a follow-up, as the guide to PostgreSQL advises.
