@@ -142,6 +142,7 @@ func (f *Fence) withdrawnBy(ctx context.Context, root ident.Root) (withdrawn, er
 		return withdrawn{}, err
 	}
 	gone := withdrawn{all: found.GetRevocation().GetState() != "live", stopped: map[string]bool{}}
+	gone.suspended = found.GetRevocation().GetSuspension() != nil
 	for _, id := range found.StoppedCarriers {
 		gone.stopped[id] = true
 	}

@@ -33,7 +33,8 @@ type Fence struct {
 
 	client *client.Client
 	// keys has one for each secret. The first seals.
-	keys []key
+	keys        []key
+	suspensions suspensionList
 }
 
 // New returns an interceptor that seals tokens with secret, which is random text of at least 32 bytes that all

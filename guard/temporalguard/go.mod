@@ -4,7 +4,7 @@ go 1.26.0
 
 require (
 	// A commit, and not a tag, so that go get works between releases. Raise it when this module needs something newer.
-	github.com/rootfence/rootfence v0.0.0-20270106081937-c5f72886119a
+	github.com/rootfence/rootfence v0.0.0-20270109085424-879eaaa3d368
 	go.temporal.io/api v1.64.4
 )
 

@@ -115,11 +115,7 @@ func (f *Fence) spawn(ctx context.Context, parent, name, kind string, services .
 		return "", err
 	}
 	if len(services) == 0 {
-		for audience := range parsed.Audiences() {
-			if audience != token.Authority {
-				services = append(services, audience)
-			}
-		}
+		services = servicesOf(parsed)
 	}
 	if len(services) == 0 {
 		return "", reason.Invalid.Errorf("a root's own token names no services; give the workflow's to WithParent")
@@ -139,6 +135,15 @@ func (f *Fence) spawn(ctx context.Context, parent, name, kind string, services .
 		return "", err
 	}
 	return spawned.Carriers[0].Token, nil
+}
+
+func servicesOf(t token.Token) (services []string) {
+	for audience := range t.Audiences() {
+		if audience != token.Authority {
+			services = append(services, audience)
+		}
+	}
+	return services
 }
 
 var plainName = regexp.MustCompile(`^[ -~]{1,128}$`)

@@ -14,6 +14,8 @@ const patience = 100 * time.Millisecond
 type withdrawn struct {
 	all     bool
 	stopped map[string]bool
+	// suspended says that the root is live, and lets none of its carriers act for now.
+	suspended bool
 }
 
 func (w withdrawn) has(carrier ident.Carrier) bool { return w.all || w.stopped[carrier.String()] }

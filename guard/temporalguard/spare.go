@@ -2,7 +2,9 @@ package temporalguard
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"slices"
 
 	commonpb "go.temporal.io/api/common/v1"
 	"go.temporal.io/sdk/internalbindings"
@@ -27,8 +29,8 @@ func (t *childTap) RequestCancelChildWorkflow(namespace, workflowID, why string)
 	case t.GetVersion(asksFirstChange, workflow.DefaultVersion, 1, nil) == workflow.DefaultVersion:
 		send()
 	default:
-		*t.calls.cancellations = append(*t.calls.cancellations, func() {
-			if t.running {
+		*t.calls.cancellations = append(*t.calls.cancellations, func(revoked bool) {
+			if t.running && !revoked {
 				send()
 			}
 		})
@@ -40,15 +42,14 @@ func (c *workflowCalls) watchCancellations(ctx workflow.Context) {
 	if c.cancellations != nil {
 		return
 	}
-	held := new([]func())
+	held := new([]func(revoked bool))
 	c.cancellations = held
 	ctx, _ = workflow.NewDisconnectedContext(ctx)
 	workflow.Go(ctx, func(ctx workflow.Context) {
 		for workflow.Await(ctx, func() bool { return len(*held) > 0 }) == nil {
-			if !c.isRevoked(ctx, func() bool { return c.metRevoked }) {
-				for _, send := range *held {
-					send()
-				}
+			revoked := c.isRevoked(ctx, func() bool { return c.metRevoked })
+			for _, decide := range *held {
+				decide(revoked)
 			}
 			*held = nil
 		}
@@ -62,7 +63,8 @@ func (c *workflowCalls) spareChildren(ctx workflow.Context, end error) {
 		return
 	}
 	ctx, _ = workflow.NewDisconnectedContext(ctx)
-	_ = workflow.Await(ctx, func() bool { return len(*c.cancellations) == 0 })
+	c.startOverdue(ctx)
+	_ = workflow.Await(ctx, func() bool { return len(*c.cancellations)+c.unsentCancellations == 0 })
 	if c.boundChildren == 0 {
 		return
 	}
@@ -102,6 +104,11 @@ func failTask(ctx workflow.Context) {
 	refused.ActivityType.Name = "rootfence did not say whether this workflow is revoked, so its task is tried again"
 	env, _ := environmentOf(ctx)
 	env.ExecuteActivity(refused, func(*commonpb.Payloads, error) {})
+	blockForGood(ctx)
+}
+
+func blockForGood(ctx workflow.Context) {
+	ctx, _ = workflow.NewDisconnectedContext(ctx)
 	_ = workflow.Await(ctx, func() bool { return false })
 }
 
@@ -116,11 +123,20 @@ func saysRevoked(err error) bool {
 func (f *Fence) rootfenceIsRevoked(ctx context.Context, l lineage) (bool, error) {
 	text, err := f.workflowToken(ctx, l)
 	if err == nil {
-		err = f.checkHeld(ctx, text, f.withdrawnBy)
+		if err = f.checkHeld(ctx, text, f.withdrawnBy); !isAnswer(err) && !mayPass(err) {
+			// The worker's key is refused. A spawn needs none, and a new name is refused after a revoke.
+			_, err = f.spawn(ctx, text, "asked "+rand.Text(), probeKind)
+		}
 	}
-	if r := reason.Of(err); r != reason.Suspended && (r.Temporary() || r.Uncertain()) {
+	if !isAnswer(err) {
 		return false, err
 	}
-	// A worker without the auditor's key cannot tell.
 	return errors.Is(err, reason.Revoked), nil
+}
+
+// isAnswer reports whether an error, or nil, settles if a workflow is revoked.
+// A workflow whose token can never work has no child that could act either.
+func isAnswer(err error) bool {
+	answers := []error{reason.Revoked, reason.Suspended, reason.TooLarge, errTokenEnded, errCopied}
+	return err == nil || slices.ContainsFunc(answers, func(answer error) bool { return errors.Is(err, answer) })
 }

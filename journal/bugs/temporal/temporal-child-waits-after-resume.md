@@ -1,6 +1,6 @@
 # A child's start waited up to 512 s after a resume
 
-Status: open.
+Status: fixed in part.
 
 Found by reading the interceptors. It costs time, and no answer is wrong. A local activity waited in the same way.
 
@@ -22,8 +22,13 @@ A worker that does not know the watch's type fails it every 10 s, and logs that.
 
 **Test.** The scenario `long suspension`, in test/integration/temporal, for both languages.
 
+## After a restart, and at a suspended service
+
+In Go only a workflow can reach the worker's registry, so a worker that had just started failed every watch, and the pause ran to its end.
+That failure now ends the watch, which gives the worker a workflow task, and so registers the type. The watch after such a failure is retried as before, or a worker that runs only activities would fill the history.
+test/cases/mcp-temporal/temporal-child-waits-after-resume.py tests that. A watch also [sees the suspensions of services](suspended-service-terminates-wide-workflow.md).
+
 ## What stays open
 
-The pause runs to its end if no worker takes the watch. That is so on a task queue with no worker for activities.
-In Go only a workflow can reach the worker's registry, so it is also so while no such worker has run a fenced workflow since its start.
-test/cases/mcp-temporal/temporal-child-waits-after-resume.py shows that.
+The pause runs to its end if no worker takes the watch. That is so on a task queue with no worker for activities, and in Go if those workers run no fenced workflow.
+test/cases/mcp-temporal/temporal-child-waits-without-activity-worker.py shows that.

@@ -1,11 +1,21 @@
 // Gives an activity its token, and tells Temporal what a refusal means.
 import { AsyncLocalStorage } from "node:async_hooks";
-import { createHash } from "node:crypto";
+import { createHash, randomUUID } from "node:crypto";
 import type { Context } from "@temporalio/activity";
 import { ApplicationFailure } from "@temporalio/common";
 import type { ActivityInboundCallsInterceptor } from "@temporalio/worker";
-import { type Carriers, EndedToken, reasonAmong } from "./carriers.js";
-import { failureMark, type Lineage, lineageAt, readLineage, watchType } from "./lineage.js";
+import { NotDone } from "rootfence";
+import { type Carriers, causesOf, EndedToken, mayPass, reasonAmong } from "./carriers.js";
+import {
+  cancelReason,
+  failureMark,
+  isRevokedType,
+  type Lineage,
+  lineageAt,
+  readLineage,
+  watchType,
+} from "./lineage.js";
+import { checkResumed } from "./resume.js";
 import { CopiedHeader } from "./seal.js";
 
 /** The running activity's carrier. Its token is an error if the manifest had no room for it. */
@@ -41,6 +51,11 @@ export function activityInterceptor(
     async execute(input, next) {
       const lineage = readLineage(input.headers);
       if (!lineage || (exempt && !lineage.wait)) return running.run(undefined, next, input);
+      if (activityType === isRevokedType) {
+        // Endings cannot decode a result, so its question has a header, and "revoked" is a failure.
+        if (await isRevoked(carriers, lineage)) throw ApplicationFailure.nonRetryable(cancelReason, "REVOKED");
+        return;
+      }
       const name = lineage.activity ?? "";
       const spawned = carriers
         .workflowToken(lineageAt(lineage, workflowId))
@@ -49,7 +64,7 @@ export function activityInterceptor(
         )
         .finally(heartbeatMeanwhile(context));
       if (lineage.wait || activityType === watchType) {
-        await awaitResume(carriers, spawned, lineage.wait);
+        await awaitResume(spawned.then((token) => checkResumed(carriers, token, lineage, context)));
         // A watch says that it has had to wait.
         return activityType === watchType && attempt > 1 ? true : undefined;
       }
@@ -61,6 +76,9 @@ export function activityInterceptor(
         });
         return await running.run({ token, name }, next, input);
       } catch (error) {
+        const voided = await spawned.then((token) => wasVoided(carriers, token, error)).catch(() => false);
+        // The next run learns whether it was a suspension or a revoke.
+        if (voided) throw ApplicationFailure.nonRetryable((error as Error).message, "SUSPENDED", failureMark);
         throw endingRetries(error);
       }
     },
@@ -78,15 +96,10 @@ function heartbeatMeanwhile(context: Context): () => void {
   return () => clearInterval(timer);
 }
 
-/** Reports a failure to get the cluster's answer. */
-const mayPass = (error: unknown) => reasonAmong(error, "UNAVAILABLE", "OVERLOADED", "STALE_VIEW", "OUTCOME_UNKNOWN");
-
-/** Fails for as long as the root is suspended. */
-async function awaitResume(carriers: Carriers, token: Promise<string>, waits = 0): Promise<undefined> {
+/** Fails for as long as the check finds a suspension. */
+async function awaitResume(check: Promise<void>): Promise<void> {
   try {
-    const carrier = await token;
-    // Only a new name is refused under a suspension.
-    if (waits > 0) await carriers.spawn(carrier, `resumed ${waits}`, "call");
+    await check;
   } catch (error) {
     // After a revoke too the activity runs again, and learns what became of its earlier effects.
     if (reasonAmong(error, "REVOKED", "TOO_LARGE")) return;
@@ -102,21 +115,50 @@ export function spawnChild(carriers: Carriers, parent: Lineage, id: string, name
   });
 }
 
+/** The local activity that returns the lineage of a child that has no carrier yet. */
+export async function unenteredChild(carriers: Carriers, parent: Lineage, id: string, name: string): Promise<Lineage> {
+  try {
+    return carriers.unenteredChild(parent, id, name);
+  } catch (error) {
+    throw endingRetries(error);
+  }
+}
+
 /** The local activity that reports whether a workflow's carrier has ended. */
 export async function isRevoked(carriers: Carriers, lineage: Lineage): Promise<boolean> {
   try {
-    await carriers.checkHeld(await carriers.workflowToken(lineage));
+    const token = await carriers.workflowToken(lineage);
+    await carriers.checkHeld(token).catch((error) => {
+      if (isAnswer(error) || mayPass(error)) throw error;
+      // The worker's key is refused. A spawn needs none, and a new name is refused after a revoke.
+      return carriers.spawn(token, `asked ${randomUUID()}`, "call");
+    });
     return false;
   } catch (error) {
-    if (mayPass(error)) throw error;
-    // A worker without the auditor's key cannot tell.
+    if (!isAnswer(error)) throw error;
     return reasonAmong(error, "REVOKED") !== undefined;
   }
 }
 
+/**
+ * Reports whether an error settles if a workflow is revoked.
+ * A workflow whose token can never work has no child that could act either.
+ */
+const isAnswer = (error: unknown) => finalType(error) !== undefined;
+
+function finalType(error: unknown): string | undefined {
+  const isFinal = error instanceof CopiedHeader || error instanceof EndedToken;
+  return isFinal ? error.reason : reasonAmong(error, "REVOKED", "SUSPENDED", "TOO_LARGE");
+}
+
+/** Reports whether a guard's effect was not done at a time when a suspension or a revoke would have voided it. */
+async function wasVoided(carriers: Carriers, token: string, error: unknown): Promise<boolean> {
+  if (!reasonAmong(error, "UNAVAILABLE") || !causesOf(error).some((cause) => cause instanceof NotDone)) return false;
+  return !(await carriers.runsUnderFirstRoot(token)) || (await carriers.suspendedServices(token)).length > 0;
+}
+
 /** Marks the errors that Temporal must not retry. The workflow waits out SUSPENDED, and spends no attempts. */
 function endingRetries(error: unknown): unknown {
-  const isFinal = error instanceof CopiedHeader || error instanceof EndedToken;
-  const type = isFinal ? error.reason : reasonAmong(error, "REVOKED", "SUSPENDED", "TOO_LARGE");
+  const type = finalType(error);
   return type ? ApplicationFailure.nonRetryable((error as Error).message, type, failureMark) : error;
 }

@@ -1,6 +1,6 @@
 // Turns a lineage into its carriers. Spawning a name again gives the same carrier.
 import { createHash } from "node:crypto";
-import { type CarrierSpec, type Client, parseToken, RootfenceError } from "rootfence";
+import { type CarrierSpec, type Client, parseToken, RootfenceError, type ServiceSuspension } from "rootfence";
 import type { Lineage } from "./lineage.js";
 import type { Questions, Withdrawn } from "./questions.js";
 import { Seals } from "./seal.js";
@@ -19,6 +19,8 @@ export class EndedToken extends RootfenceError {
 export class Carriers {
   readonly #client: Client;
   readonly #seals: Seals;
+  /** The last answer of listServiceSuspensions, which asks every suspended partition. It is kept for a second. */
+  #suspensions: Promise<ServiceSuspension[]> | undefined;
 
   constructor(client: Client, secret: string, otherSecrets: string[]) {
     this.#client = client;
@@ -37,8 +39,30 @@ export class Carriers {
     } catch (error) {
       if (!reasonAmong(error, "REVOKED", "TOO_LARGE")) throw error;
       // The child starts with no carrier, and its activities meet the same refusal.
-      return this.#seals.seal(this.#seals.open(parent), [...parent.workflows, name, id]);
+      return this.unenteredChild(parent, id, name);
     }
+  }
+
+  /** Returns the lineage of a child that has no carrier yet. */
+  unenteredChild(parent: Lineage, id: string, name: string): Lineage {
+    return this.#seals.seal(this.#seals.open(parent), [...parent.workflows, name, id]);
+  }
+
+  /** Returns those of the carrier's services that are suspended. A worker whose key is refused knows of none. */
+  async suspendedServices(carrier: string): Promise<string[]> {
+    const forget = () => {
+      this.#suspensions = undefined;
+    };
+    this.#suspensions ??= this.#client.listServiceSuspensions().finally(() => setTimeout(forget, 1000).unref());
+    const standing = await this.#suspensions.catch((error) => (mayPass(error) ? Promise.reject(error) : []));
+    return servicesOf(carrier).filter((name) => standing.some(({ all, service }) => all || service === name));
+  }
+
+  /** Reports whether the root that the carrier was born under holds it, and is not suspended. */
+  async runsUnderFirstRoot(token: string): Promise<boolean> {
+    const { root, epoch, carrier } = parseToken(token);
+    const { revocation, stoppedCarriers, suspended } = await this.#client.getRoot({ root, epoch });
+    return revocation.state === "live" && !suspended && !stoppedCarriers.includes(carrier);
   }
 
   /**
@@ -81,7 +105,7 @@ export class Carriers {
 
   /** Returns the token of the parent's child of that name. By default it has all of the parent's services. */
   async spawn(parent: string, name: string, kind: CarrierSpec["kind"], only?: readonly string[]): Promise<string> {
-    const services = only ?? parseToken(parent).audiences.filter((audience) => audience !== "authority");
+    const services = only ?? servicesOf(parent);
     if (services.length === 0) {
       throw new RootfenceError("INVALID", "a root's own token names no services; give the workflow's to withParent");
     }
@@ -105,10 +129,24 @@ export class Carriers {
   }
 }
 
+export const servicesOf = (token: string): string[] =>
+  parseToken(token).audiences.filter((audience) => audience !== "authority");
+
+/** Reports a failure to get the cluster's answer. */
+export const mayPass = (error: unknown): boolean =>
+  reasonAmong(error, "UNAVAILABLE", "OVERLOADED", "STALE_VIEW", "OUTCOME_UNKNOWN") !== undefined;
+
+/** Returns an error and its causes. */
+export function causesOf(error: unknown): Error[] {
+  const causes: Error[] = [];
+  for (; error instanceof Error && causes.length < 32; error = error.cause) causes.push(error);
+  return causes;
+}
+
 /** Returns the first of the reasons that an error, or one of its causes, has. */
 export function reasonAmong(error: unknown, ...reasons: string[]): string | undefined {
-  for (let depth = 0; error instanceof Error && depth < 32; error = error.cause, depth++) {
-    if (error instanceof RootfenceError && reasons.includes(error.reason)) return error.reason;
+  for (const cause of causesOf(error)) {
+    if (cause instanceof RootfenceError && reasons.includes(cause.reason)) return cause.reason;
   }
   return undefined;
 }

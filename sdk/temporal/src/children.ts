@@ -7,7 +7,14 @@ import {
   scheduleLocalActivity,
   workflowInfo,
 } from "@temporalio/workflow";
-import { cancelReason, isRevokedType, type Lineage, spawnChildType, withLineage } from "./lineage.js";
+import {
+  cancelReason,
+  isRevokedType,
+  type Lineage,
+  spawnChildType,
+  unenteredChildType,
+  withLineage,
+} from "./lineage.js";
 import type { Watches } from "./pauses.js";
 import type { Command, Job } from "./relay.js";
 import { untilResumed } from "./repeats.js";
@@ -16,14 +23,27 @@ const ownOptions = { startToCloseTimeout: "1m", retry: { maximumInterval: "1m" }
 /** The core's number for that parent close policy. */
 const abandon = 2;
 
-/** Returns a child's own lineage. A release before 0.5.0 had no watches. */
-export function spawnChild(parent: Lineage, id: string, carrier: string, watches?: Watches): Promise<Lineage> {
+/** Returns a child's own lineage. A release before 0.5.0 paused with timers alone. */
+export function spawnChild(
+  parent: Lineage,
+  id: string,
+  carrier: string,
+  pause?: () => Promise<void>,
+): Promise<Lineage> {
   const spawn = () => scheduleLocalActivity(spawnChildType, [parent, id, carrier], ownOptions);
-  const pause = watches?.pausesFor({ ...parent, activity: carrier, child: true });
   return untilResumed(spawn(), spawn, undefined, pause) as Promise<Lineage>;
 }
 
+export const unanswered = "rootfence did not say whether this workflow is revoked, so its task is tried again";
+
+/** The cluster is asked once whether a workflow is revoked, within one workflow task. */
+export function questionOptions(): { scheduleToCloseTimeout: number; retry: { maximumAttempts: number } } {
+  return { scheduleToCloseTimeout: Math.ceil(workflowInfo().taskTimeoutMs / 4), retry: { maximumAttempts: 1 } };
+}
+
 interface Start {
+  /** Returns the lineage with which the child can start before it has a carrier. */
+  unentered: () => Promise<Lineage>;
   command?: Command;
   /** Set once the start may go. Without its own lineage the child is about to be cancelled, or is refused. */
   ready?: { own?: Lineage };
@@ -45,6 +65,8 @@ export class ChildRelay {
   readonly #running = new Set<number>();
   /** The running children that this run's close would end. */
   readonly #bound = new Set<number>();
+  /** The children with the policy ABANDON whose starts have met a suspension, until they have started. */
+  readonly #overdue = new Map<number, Start>();
   /** The question that decides the cancellations, while it is open. */
   #asking: Promise<void> | undefined;
   #swept = false;
@@ -54,11 +76,31 @@ export class ChildRelay {
   /** Fails this workflow task. It is thrown outside the workflow's code, where no setting can make it fail the run. */
   #failure: Error | undefined;
 
-  /** Holds back the start that the SDK is about to make. */
-  hold(seq: number, lineage: Promise<Lineage>): void {
-    const start: Start = {};
+  get hasBound(): boolean {
+    return this.#bound.size > 0;
+  }
+
+  /** Whether a close would end a child, and has not been through `spare`. */
+  get needsSparing(): boolean {
+    return this.hasBound && !this.#closed;
+  }
+
+  get knowsOfRevoke(): boolean {
+    return this.#swept || this.#metRevoked;
+  }
+
+  /** Holds back the start that the SDK is about to make, and spawns its carrier. */
+  hold(seq: number, parent: Lineage, id: string, carrier: string, watches: Watches): void {
+    const start: Start = {
+      unentered: () => scheduleLocalActivity(unenteredChildType, [parent, id, carrier], ownOptions),
+    };
     this.#held.set(seq, start);
-    void lineage
+    const pause = watches.pausesFor({ ...parent, activity: carrier, child: true });
+    void spawnChild(parent, id, carrier, () => {
+      const isDetached = start.command?.startChildWorkflowExecution?.parentClosePolicy === abandon;
+      if (isDetached && this.#held.has(seq)) this.#overdue.set(seq, start);
+      return pause();
+    })
       .catch(() => undefined)
       .then((own) => {
         start.ready = { own };
@@ -137,6 +179,7 @@ export class ChildRelay {
     while (failure && !failure.applicationFailureInfo) failure = failure.cause;
     this.#metRevoked ||= failure?.applicationFailureInfo?.type === "REVOKED";
     const seq = ended?.seq ?? (began?.succeeded ? 0 : began?.seq) ?? 0;
+    this.#overdue.delete(began?.seq ?? 0);
     this.#running.delete(seq);
     this.#bound.delete(seq);
   }
@@ -147,6 +190,9 @@ export class ChildRelay {
    */
   async spare(own: Lineage, end: unknown, mayAsk: () => boolean): Promise<void> {
     const metRevoked = () => saysRevoked(end) || (this.#metRevoked && patched(asksFirst));
+    if (this.#overdue.size > 0 && patched("rootfence-starts-detached")) {
+      await CancellationScope.nonCancellable(() => this.#startOverdue());
+    }
     if (this.#bound.size > 0) {
       await CancellationScope.nonCancellable(async () => {
         if (this.#swept || (mayAsk() && (await this.#isRevoked(own, metRevoked)))) {
@@ -159,19 +205,27 @@ export class ChildRelay {
   }
 
   /**
+   * Starts the children that only a suspension has kept from starting, since the run's close would lose them. They get
+   * their carriers after the resume. To stay open until then would accept signals that no code will act on.
+   */
+  async #startOverdue(): Promise<void> {
+    for (const start of this.#overdue.values()) {
+      const own = await start.unentered().catch(() => undefined);
+      start.ready ??= { own };
+    }
+    await condition(() => this.#overdue.size === 0);
+  }
+
+  /**
    * Asks the cluster once, within this workflow task. With no answer, a workflow that has not met REVOKED does its task
    * again. See journal/bugs/temporal/temporal-outage-ends-rebound-child.md.
    */
   #isRevoked(own: Lineage, metRevoked: () => boolean): Promise<unknown> {
-    const options = {
-      scheduleToCloseTimeout: Math.ceil(workflowInfo().taskTimeoutMs / 4),
-      retry: { maximumAttempts: 1 },
-    };
-    return scheduleLocalActivity(isRevokedType, [own], options).catch(() => {
+    return scheduleLocalActivity(isRevokedType, [own], questionOptions()).catch(() => {
       if (metRevoked()) return true;
       // Only release 0.5.0 has completed a task without knowing, and that must replay as it ran.
       if (workflowInfo().unsafe.isReplaying) return false;
-      this.#failure = new Error("rootfence did not say whether this workflow is revoked, so its task is tried again");
+      this.#failure = new Error(unanswered);
       return new Promise(() => {});
     });
   }

@@ -20,10 +20,10 @@ import type {
 } from "@temporalio/client";
 import type { BundleOptions, BundlerPlugin, WorkerOptions, WorkerPlugin } from "@temporalio/worker";
 import { type Client, RootfenceError } from "rootfence";
-import { activityInterceptor, isRevoked, spawnChild } from "./activity.js";
+import { activityInterceptor, isRevoked, spawnChild, unenteredChild } from "./activity.js";
 import { Sweeper } from "./cancel.js";
 import { Carriers } from "./carriers.js";
-import { isRevokedType, spawnChildType, watchType, withLineage } from "./lineage.js";
+import { isRevokedType, spawnChildType, unenteredChildType, watchType, withLineage } from "./lineage.js";
 import { carrierFor, type Server } from "./starts.js";
 
 export { activityKey, activityToken } from "./activity.js";
@@ -98,6 +98,7 @@ export class Fence implements ClientPlugin, WorkerPlugin, BundlerPlugin {
     const given = options.activities ?? {};
     const own = {
       [spawnChildType]: spawnChild.bind(undefined, this.#carriers),
+      [unenteredChildType]: unenteredChild.bind(undefined, this.#carriers),
       [isRevokedType]: isRevoked.bind(undefined, this.#carriers),
       [watchType]: async () => {}, // The interceptor runs it.
     };

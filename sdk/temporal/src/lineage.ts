@@ -4,8 +4,9 @@ import { ApplicationFailure, defaultPayloadConverter, type Headers } from "@temp
 
 const headerName = "rootfence";
 
-// These are in histories. A replay compares the first three, which are the types of the fence's own activities.
+// These are in histories. A replay compares the first four, which are the types of the fence's own activities.
 export const spawnChildType = "rootfenceSpawnChild";
+export const unenteredChildType = "rootfenceUnenteredChild";
 export const isRevokedType = "rootfenceIsRevoked";
 export const watchType = "rootfenceAwaitResume";
 /** The detail of the fence's own failures. An application may have a failure of the type SUSPENDED too. */

@@ -7,6 +7,7 @@ import {
   CancellationScope,
   type ConcludeActivationInput,
   getExternalWorkflowHandle,
+  patched,
   sleep,
   workflowInfo,
 } from "@temporalio/workflow";
@@ -19,6 +20,8 @@ type Resolution = NonNullable<NonNullable<Job["resolveActivity"]>["result"]>;
 
 /** The SDK numbers its own activities from 1. */
 const firstOwnSeq = 2 ** 30;
+/** How many bytes of arguments one workflow task sends again. Temporal terminates a workflow whose task sends 4 MB. */
+const room = 2 ** 20;
 
 /** One call of an activity by the workflow, which takes a further attempt after each suspension. */
 interface Call {
@@ -43,6 +46,7 @@ export class ActivityRelay {
   readonly #retries: WeakMap<object, Lineage>;
   readonly #watches: Watches;
   #nextSeq = firstOwnSeq;
+  #resent = { task: 0, bytes: 0 };
   #recording: { task: number; done: Promise<unknown> } | undefined;
 
   constructor(retries: WeakMap<object, Lineage>, watches: Watches) {
@@ -121,8 +125,22 @@ export class ActivityRelay {
     return true;
   }
 
+  /** Calls from many workflow tasks can meet a suspension together, so their repeats may need several too. */
+  #takeRoom({ command }: Call): boolean {
+    const size = (command?.scheduleActivity?.arguments ?? []).reduce((sum, { data }) => sum + (data?.length ?? 0), 0);
+    const task = workflowInfo().historyLength;
+    const used = this.#resent.task === task ? this.#resent.bytes : 0;
+    if (size > 0 && used > 0 && used + size > room && patched("rootfence-spreads-repeats")) return false;
+    this.#resent = { task, bytes: used + size };
+    return true;
+  }
+
   #release(call: Call, state: "sent" | "waiting"): void {
     if (call.state !== "held") return;
+    if (call.waits > 0 && !call.cancelled && !this.#takeRoom(call)) {
+      void this.#recorded().then(() => this.#release(call, state));
+      return;
+    }
     call.state = state;
     if (!call.command) return; // The SDK's command is yet to come, and will pass.
     if (call.waits > 0) call.sentAs = this.#nextSeq++;

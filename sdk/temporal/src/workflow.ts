@@ -9,7 +9,16 @@ import {
   workflowInfo,
 } from "@temporalio/workflow";
 import { ChildRelay, spawnChild } from "./children.js";
-import { isRevokedType, type Lineage, lineageAt, readLineage, spawnChildType, withLineage } from "./lineage.js";
+import { Endings } from "./endings.js";
+import {
+  isRevokedType,
+  type Lineage,
+  lineageAt,
+  readLineage,
+  spawnChildType,
+  unenteredChildType,
+  withLineage,
+} from "./lineage.js";
 import { Watches } from "./pauses.js";
 import { ActivityRelay } from "./relay.js";
 import { repeatActivity, repeatLocalActivity } from "./repeats.js";
@@ -28,6 +37,7 @@ export function interceptors(): WorkflowInterceptors {
   const watches = new Watches(known);
   const activities = new ActivityRelay(known, watches);
   const children = new ChildRelay();
+  const endings = new Endings(children, ownLineage);
 
   function ownLineage(): Lineage | undefined {
     const given = readLineage(startHeaders);
@@ -46,11 +56,12 @@ export function interceptors(): WorkflowInterceptors {
       const own = ownLineage();
       if (!own) return start();
       const id = input.options.workflowId ?? "";
-      const spawn = (shared?: Watches) => spawnChild(own, id, nameOf(id, "children"), shared);
+      const carrier = () => nameOf(id, "children");
       if (input.options.cancellationType !== "ABANDON") children.watchCancellation(input.seq, own);
       // Histories from before 0.4.0 lack the spawn.
-      if (!keepsOrder()) return patched("rootfence-child-token") ? spawn().then(start) : start(own);
-      if (!CancellationScope.current().consideredCancelled) children.hold(input.seq, spawn(watches));
+      if (!keepsOrder())
+        return patched("rootfence-child-token") ? spawnChild(own, id, carrier()).then(start) : start(own);
+      if (!CancellationScope.current().consideredCancelled) children.hold(input.seq, own, id, carrier(), watches);
       return start(own);
     },
     continueAsNew: (input, next) => next({ ...input, headers: withLineage(input.headers, ownLineage()) }),
@@ -66,7 +77,7 @@ export function interceptors(): WorkflowInterceptors {
 
     scheduleLocalActivity(input, next) {
       const { activityType, args, originalScheduleTime } = input;
-      if (activityType === spawnChildType || activityType === isRevokedType) return next(input);
+      if ([spawnChildType, unenteredChildType, isRevokedType].includes(activityType)) return next(input);
       const continued = known.get(args) ?? known.get(originalScheduleTime ?? args);
       const lineage = continued ?? nextActivity(activityType);
       const schedule = () => next({ ...input, headers: withLineage(input.headers, lineage) });
@@ -98,14 +109,17 @@ export function interceptors(): WorkflowInterceptors {
           // This sees the header before any of the workflow's code runs, handlers and other interceptors included.
           startHeaders = activation.jobs?.[0]?.initializeWorkflow?.headers ?? startHeaders;
           for (const job of activation.jobs ?? []) children.note(job);
-          activation.jobs = activation.jobs?.filter((job) => activities.admits(job));
+          activation.jobs = activation.jobs
+            ?.filter((job) => activities.admits(job))
+            .flatMap((job) => endings.translate(job));
           next(input);
         },
         concludeActivation(input, next) {
           const { commands } = next(input);
           const first = activities.released();
           const passed = commands.flatMap((command) => activities.pass(command)).flatMap((one) => children.pass(one));
-          return { commands: [...first, ...children.released(), ...passed] };
+          const all = [...first, ...children.released(), ...passed].flatMap((one) => endings.pass(one));
+          return { commands: [...all, ...endings.released()] };
         },
       },
     ],

@@ -77,6 +77,8 @@ export interface RootState {
   revocation: Revocation;
   /** While the epoch is live: the ids of the carriers that it has stopped. */
   stoppedCarriers: string[];
+  /** The epoch is live, and a suspension of it stands. */
+  suspended: boolean;
 }
 
 /** What a stop is about. It withdraws one epoch's authority from a carrier and its descendants. */
@@ -173,7 +175,12 @@ export function readRevocation(reply: Json): Revocation {
 }
 
 export function readRootState({ revocation, stoppedCarriers }: Json): RootState {
-  return { revocation: readRevocation((revocation ?? {}) as Json), stoppedCarriers: list(stoppedCarriers).map(text) };
+  const given = (revocation ?? {}) as Json;
+  return {
+    revocation: readRevocation(given),
+    stoppedCarriers: list(stoppedCarriers).map(text),
+    suspended: Boolean(given.suspension),
+  };
 }
 
 function readStop({ root, epoch, carrier, name }: Json): Stop {

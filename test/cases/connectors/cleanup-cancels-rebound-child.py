@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A revoked parent's cancellations must not reach its rebound child.
 
 The parent's cleanup cancels the child by its workflow id. With --control it cancels the child's context or scope.

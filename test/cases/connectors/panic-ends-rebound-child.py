@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A revoked Go workflow must not end its rebound child, also if it ends by a panic under the policy FailWorkflow.
 
 The parent panics on the error that the sweeper's cancellation gives it. With --control it returns that error.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A workflow that closes with REVOKED must not end its rebound child, also if its worker's key is refused just then.
 
 The operator revokes the workers' auditor key, and the parent's root. With --control the key stays valid.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A revoked TypeScript workflow must not end its rebound child, also if it has a signal handler under way.
 
 The parent's handler waits for a timer when the root is revoked, so the sweeper's cancellation is thrown from there.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: by-hand
 """A workflow that waits out a service's suspension must go on after the resume.
 
 Its root has room for 10,000 carriers, of which 8,500 are used. The workflow runs 300 activities at once, and then one more.

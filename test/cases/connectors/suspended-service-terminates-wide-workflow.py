@@ -1,4 +1,4 @@
-# mark: open
+# mark: by-hand
 """A workflow that waits out a service's suspension must not be terminated meanwhile.
 
 It has 100 activities under way, each with an argument of 36 kB, such as a prompt. The service is suspended for up to

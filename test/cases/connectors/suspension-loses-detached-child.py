@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A suspension must only delay a child's start.
 
 A workflow starts a child with the policy ABANDON, sleeps for 5 s and completes, while its root is suspended.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A suspension must spend no attempt of an activity.
 
 The activity allows one attempt, and is in a guarded effect of 4 s that a resolver can void, as a pgguard transaction is.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A suspension must only delay a workflow.
 
 The workflow starts 12 activities with arguments of 400 kB, each in a workflow task of its own. The root is suspended

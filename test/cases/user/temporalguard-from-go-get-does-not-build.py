@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The README's `go get .../guard/temporalguard` gives a module that does not compile.
 
 Git fetches the project from this checkout's last commit. The control also gets the newest client first.

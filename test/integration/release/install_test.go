@@ -36,7 +36,11 @@ var installs = map[string]string{
 		go build -o /dev/null .
 		cp "$2/revoke.go.txt" main.go
 		go get "$module/guard/temporalguard@HEAD"
-		go run .`,
+		go run .
+		# Alone, the module gets the commit that it pins.
+		mkdir alone && cd alone && go mod init alone
+		go get "$module/guard/temporalguard@HEAD"
+		go build "$module/guard/temporalguard"`,
 	"python from git": `
 		"$3" -m pip install --quiet --no-index --no-build-isolation --target site \
 			"git+file://$1#subdirectory=sdk/python"

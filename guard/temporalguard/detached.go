@@ -1,0 +1,30 @@
+package temporalguard
+
+import (
+	"slices"
+
+	"go.temporal.io/sdk/workflow"
+)
+
+// startOverdue starts the children with the policy ABANDON that only a suspension has kept from starting, since the
+// run's close would lose them. They get their carriers after the resume, and their activities wait for that.
+// To stay open until the resume would accept signals that the workflow's code will never read.
+func (c *workflowCalls) startOverdue(ctx workflow.Context) {
+	if len(c.overdue) == 0 || !c.has(ctx, "rootfence-starts-detached", "0.7.0") {
+		return
+	}
+	for _, child := range slices.Clone(c.overdue) {
+		child.startNow(ctx)
+	}
+	_ = workflow.Await(ctx, func() bool { return len(c.overdue) == 0 })
+}
+
+func (t *childTap) noteOverdue() {
+	if t.detached && !t.released && !slices.Contains(t.calls.overdue, t) {
+		t.calls.overdue = append(t.calls.overdue, t)
+	}
+}
+
+func (t *childTap) noteStartEnded() {
+	t.calls.overdue = slices.DeleteFunc(t.calls.overdue, func(other *childTap) bool { return other == t })
+}

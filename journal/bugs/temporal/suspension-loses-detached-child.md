@@ -1,0 +1,13 @@
+# A workflow that completed under a suspension never started its detached child
+
+Status: fixed.
+
+Found by a tester of the connectors. The parent started a child with `ABANDON`, slept for 5 s and completed.
+
+**Cause.** The start was held until the resume, and nothing looked at held starts when the run closed.
+
+**Fix.** Before it closes, the run starts such children without a carrier. They get one after the resume, and their activities wait until then. To keep the parent open until the resume would have lost every signal that it got meanwhile.
+
+**Cost.** The run closes one workflow task later, as it would if its code waited for the start, and a signal in that moment goes unread. Such a child [cannot outlive its parent's carrier](child-of-full-root-is-lost-despite-rebind.md).
+
+**Test.** test/cases/connectors/suspension-loses-detached-child.py, and go-workflow-loses-live-work.py and typescript-workflow-loses-live-work.py beside it.

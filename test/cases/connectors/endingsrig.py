@@ -1,0 +1,96 @@
+"""Scenes that a Temporal worker of either language must pass. Each returns what was wrong, or nothing.
+
+The worker has the workflows Child, Parent and Batch. Parent starts the child "ID child", and on the signal "end" ends
+as its argument says. Batch runs 12 activities, with arguments of that many bytes, which wait for the file effects.go.
+"""
+
+import time
+
+from rig import wait_for
+from taskrig import authority
+
+
+def carriers(rig, root):
+    return authority(rig, "ListCarriers", root=root, epoch=1)["carriers"]
+
+
+def has_event(rig, workflow, text):
+    return wait_for(lambda: text in str(rig.history(workflow)), 60, f"{workflow} has no {text}")
+
+
+def family(rig, workers, name, how):
+    workers.start(rig.root(name), name, "Parent", how)
+    has_event(rig, name, "CHILD_WORKFLOW_EXECUTION_STARTED")
+    return f"{name} child"
+
+
+def live_parent(rig, workers, how, want):
+    """A live workflow ends, and ends its child, as it would without the fence."""
+    name = f"live-{how}"
+    child = family(rig, workers, name, how)
+    rig.signal(name, "end")
+    got = rig.ended(name, 40), rig.ended(child, 40)
+    cancelled = "EXTERNAL_WORKFLOW_EXECUTION_CANCEL_REQUESTED" in str(rig.history(name))
+    return (got[0] != want or got[1] == "RUNNING" or cancelled != (how == "cancel")) and f"{name}: {got}"
+
+
+def revoked_parent(rig, workers, how):
+    """A revoked workflow leaves its rebound child alone, and closes after it."""
+    name = f"revoked-{how}"
+    child = family(rig, workers, name, how)
+    rig.root("next")
+    rig.rebind(f"{name}/1/2", "next")
+    rig.revoke(name)
+    rig.signal(name, "end")
+    wait_for(lambda: "WORKFLOW_TASK_S" not in rig.history(name)[-1]["eventType"], 60, f"{name} took no signal")
+    rig.temporal("workflow", "signal", "-w", child, "--name", "go", must=False)
+    got = rig.ended(child, 40), rig.ended(name, 40)
+    cancelled = "REQUEST_CANCEL_EXTERNAL" in str(rig.history(name))
+    return (got[0] != "COMPLETED" or got[1] == "RUNNING" or cancelled) and f"{name}: {got}"
+
+
+def detached_child(rig, workers):
+    """A workflow that closes under a suspension still starts its child with the policy ABANDON."""
+    workers.start(rig.root("detached"), "detached", "Parent", "detach")
+    rig.cli("suspend", "detached", "--reason", "a look")
+    rig.signal("detached", "begin")
+    has_event(rig, "detached", "TIMER_STARTED")
+    rig.signal("detached", "end")
+    rig.ended("detached", 40)
+    rig.cli("resume", "detached")
+    if rig.temporal("workflow", "signal", "-w", "detached child", "--name", "go", must=False).returncode:
+        return "the detached child never started"
+    return (status := rig.ended("detached child", 40)) != "COMPLETED" and f"the detached child is {status}"
+
+
+def suspended_service(rig, workers):
+    """Activities with 4.8 MB of arguments wait at a suspended service, are refused once, and spawn no probe."""
+    workers.start(rig.root("batch"), "batch", "Batch", 400_000)
+    wait_for(lambda: sum(c["name"].startswith("Send") for c in carriers(rig, "batch")) == 12, 90, "no batch began")
+    rig.cli("suspend", "--service", "tickets", "--reason", "an incident")
+    rig.save("effects.go", "")
+    time.sleep(5)  # This is the suspension's length.
+    refusals = sum(not e["paid"] for e in rig.effects() if e["workflow"] == "batch")
+    rig.cli("resume", "--service", "tickets")
+    status = rig.ended("batch", 90)
+    probes = sum(c["name"].startswith("resumed") for c in carriers(rig, "batch"))
+    wrong = status != "COMPLETED" or probes or refusals > 12
+    return wrong and f"the batch is {status}, after {refusals} refusals and {probes} probes"
+
+
+def verdict(findings):
+    wrong = [finding for finding in findings if finding]
+    return bool(wrong), "; ".join(wrong) or f"all {len(findings)} scenes ended rightly"
+
+
+def endings(rig, workers):
+    findings = [
+        live_parent(rig, workers, "cancel", "COMPLETED"),
+        live_parent(rig, workers, "aside", "FAILED"),
+        revoked_parent(rig, workers, "cancel"),
+        revoked_parent(rig, workers, "aside"),
+        detached_child(rig, workers),
+        suspended_service(rig, workers),
+    ]
+    rig.cli("key", "revoke", "temporal")
+    return [*findings, live_parent(rig, workers, "return", "COMPLETED"), revoked_parent(rig, workers, "return")]
