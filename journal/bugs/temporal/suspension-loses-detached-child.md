@@ -1,6 +1,6 @@
 # A workflow that completed under a suspension never started its detached child
 
-Status: fixed.
+Status: fixed in part.
 
 Found by a tester of the connectors. The parent started a child with `ABANDON`, slept for 5 s and completed.
 
@@ -11,3 +11,5 @@ Found by a tester of the connectors. The parent started a child with `ABANDON`, 
 **Cost.** The run closes one workflow task later, as it would if its code waited for the start, and a signal in that moment goes unread. Such a child [cannot outlive its parent's carrier](child-of-full-root-is-lost-despite-rebind.md).
 
 **Test.** test/cases/connectors/suspension-loses-detached-child.py, and go-workflow-loses-live-work.py and typescript-workflow-loses-live-work.py beside it.
+
+**What stays open.** A TypeScript workflow that closes from a handler still loses the child. If that close were held for a task, the main function of a live workflow would run on, and could make effects. test/cases/connectors/handlers-close-loses-detached-child.py shows it.
