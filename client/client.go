@@ -43,6 +43,9 @@ type Config struct {
 	TLS *tls.Config
 	// Dial, if set, opens the connections in place of TCP. It is given a HOST:PORT.
 	Dial DialFunc
+	// MoveID, if set, is the moveId in cluster.json. The client then calls only nodes and edges that have the same,
+	// so a client of a copy of a cluster never acts on the original.
+	MoveID string
 }
 
 // DialFunc opens a connection to a HOST:PORT.
@@ -63,9 +66,10 @@ type Options struct {
 // Client is a connection to one cluster. It is safe for concurrent use, and
 // batches best when a process shares one.
 type Client struct {
-	tls   *tls.Config
-	dial  DialFunc
-	seeds []*node
+	tls    *tls.Config
+	dial   DialFunc
+	moveID string
+	seeds  []*node
 	// turns has the seeds in an order of this client's own, so that the clients of a failed edge spread over the rest.
 	turns []*node
 	// operatorURLs is empty without a key.
@@ -132,6 +136,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 
 func newClient(config Config) *Client {
 	c := &Client{tls: config.TLS, dial: config.Dial, key: config.Key, began: time.Now(), nodes: map[string]*node{}}
+	c.moveID = config.MoveID
 	c.life, c.end = context.WithCancel(context.Background())
 	if config.Key != "" || config.KeyFile != "" {
 		c.operatorURLs = maps.Clone(config.OperatorURLs)

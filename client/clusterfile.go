@@ -26,6 +26,8 @@ type ClusterFile struct {
 	Nodes     []ClusterNode     `json:"nodes"`
 	Edges     []ClusterEdge     `json:"edges,omitempty"`
 	Upstreams []ClusterUpstream `json:"upstreams,omitempty"`
+	// MoveID is Config.MoveID. `rootfence node set-address --offline` writes it.
+	MoveID string `json:"moveId,omitempty"`
 	// WebhookSecret verifies the events of a local cluster's webhook.
 	WebhookSecret string `json:"webhookSecret,omitempty"`
 }
@@ -119,7 +121,7 @@ func ReadClusterFile(path string) (*ClusterFile, error) {
 
 // Config returns the configuration of a client with the operator's key.
 func (f *ClusterFile) Config() (Config, error) {
-	config := Config{Key: f.OperatorKey, OperatorURLs: map[string]string{}}
+	config := Config{Key: f.OperatorKey, OperatorURLs: map[string]string{}, MoveID: f.MoveID}
 	for _, n := range f.Nodes {
 		if !slices.Contains(config.URLs, n.URL) {
 			config.URLs = append(config.URLs, n.URL)

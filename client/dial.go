@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -63,9 +64,16 @@ func (c *Client) open(life context.Context, u *url.URL, arrived *atomic.Bool) (w
 		return nil, err
 	}
 	stop := context.AfterFunc(ctx, func() { socket.Close() })
-	early, err := framing.Upgrade(conn, u.Host, c.key)
+	var early []byte
+	if err = c.askMoveID(conn, u); err == nil {
+		early, err = framing.Upgrade(conn, u.Host, c.key)
+	}
 	if !stop() {
 		return nil, ctx.Err()
+	}
+	if errors.Is(err, errOtherMove) {
+		socket.Close()
+		return nil, err
 	}
 	if err != nil {
 		// A server of HTTP/2 alone gives no status: it hangs up, or answers in its own protocol.

@@ -89,8 +89,12 @@ func (c *Client) openGRPC(ctx, life context.Context, u *url.URL) (wire, error) {
 		life: life, conn: conn, received: make(chan framing.Frame, 16), key: c.key,
 		streams: map[streamUse]*batchStream{},
 	}
-	if err := w.ping(ctx); err != nil {
+	answer, err := w.ping(ctx)
+	if err != nil {
 		return nil, errors.New(messageOf(rpc.FromGRPC(err)))
+	}
+	if err := c.checkMoveID(answer); err != nil {
+		return nil, err
 	}
 	go func() {
 		conn.WaitForStateChange(life, connectivity.Ready)
@@ -99,9 +103,8 @@ func (c *Client) openGRPC(ctx, life context.Context, u *url.URL) (wire, error) {
 	return w, nil
 }
 
-func (w *grpcWire) ping(ctx context.Context) error {
-	_, err := apiv1.NewClusterClient(w.conn).GetMap(ctx, &apiv1.GetMapRequest{KnownVersion: math.MaxUint64})
-	return err
+func (w *grpcWire) ping(ctx context.Context) (*apiv1.GetMapResponse, error) {
+	return apiv1.NewClusterClient(w.conn).GetMap(ctx, &apiv1.GetMapRequest{KnownVersion: math.MaxUint64})
 }
 
 func (w *grpcWire) Next() (framing.Frame, error) {
@@ -142,7 +145,7 @@ func (w *grpcWire) write(f framing.Frame) {
 		w.startCall(f)
 	case framing.Ping:
 		go func() {
-			if w.ping(w.life) == nil {
+			if _, err := w.ping(w.life); err == nil {
 				w.receive(framing.Frame{Kind: framing.Pong})
 			}
 		}()

@@ -170,8 +170,11 @@ type GetMapResponse struct {
 	Edge string `protobuf:"bytes,4,opt,name=edge,proto3" json:"edge,omitempty"`
 	// The rest of the map's groups. They stand apart because older clients refuse groups whose slots overlap.
 	AddedPartitions []*Group `protobuf:"bytes,70,rep,name=added_partitions,json=addedPartitions,proto3" json:"added_partitions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Names the last `node set-address --offline` of the answerer's files, which tells a cluster from a copy of it.
+	// It is empty if there was none.
+	MoveId        string `protobuf:"bytes,71,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetMapResponse) Reset() {
@@ -237,6 +240,13 @@ func (x *GetMapResponse) GetAddedPartitions() []*Group {
 		return x.AddedPartitions
 	}
 	return nil
+}
+
+func (x *GetMapResponse) GetMoveId() string {
+	if x != nil {
+		return x.MoveId
+	}
+	return ""
 }
 
 // Which groups exist, and which nodes should hold them.
@@ -4195,13 +4205,14 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeId\"\x14\n" +
 	"\x12EndSecretsResponse\"4\n" +
 	"\rGetMapRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xa5\x02\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xbe\x02\n" +
 	"\x0eGetMapResponse\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.rootfence.v1.ClusterMapR\x03map\x12C\n" +
 	"\aleaders\x18\x02 \x03(\v2).rootfence.v1.GetMapResponse.LeadersEntryR\aleaders\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\x04R\x04node\x12\x12\n" +
 	"\x04edge\x18\x04 \x01(\tR\x04edge\x12>\n" +
-	"\x10added_partitions\x18F \x03(\v2\x13.rootfence.v1.GroupR\x0faddedPartitions\x1a:\n" +
+	"\x10added_partitions\x18F \x03(\v2\x13.rootfence.v1.GroupR\x0faddedPartitions\x12\x17\n" +
+	"\amove_id\x18G \x01(\tR\x06moveId\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe1\x04\n" +

@@ -59,6 +59,14 @@ func (f *clusterFlags) editPlan(
 				"%s is for cluster %s, but its nodes' addresses answer as %s; use that cluster's directory",
 				dir, ours, theirs)
 		}
+		answer, err := callCluster(ctx, f, apiv1.ClusterClient.GetMap, &apiv1.GetMapRequest{})
+		if err != nil {
+			return err
+		}
+		if answer.MoveId != plan.MoveID {
+			return fmt.Errorf("the nodes have another moveId than %s, and would refuse a node with its files; "+
+				"use the directory in which `node set-address --offline` was last run", dir)
+		}
 		if check != nil {
 			health, err := f.health(ctx)
 			if err != nil {

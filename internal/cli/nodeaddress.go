@@ -25,8 +25,11 @@ cluster file, and changes the cluster map. The node need not be running. It refu
 is in use, and a node without which one of its groups would stop, so move those one at a time.
 
 If the authority's own nodes have moved, the map cannot change until they meet. Then run it with
---offline for each node that has moved, copy every node's files, restart all nodes, and run
-the same commands again without --offline.`,
+--offline for each node that has moved, copy the files of every node and edge, restart them all,
+and run the same commands again without --offline.
+
+--offline gives the directory's files a new moveId. Nodes, edges and commands with these files
+act only with each other, so a copy of a cluster that is moved this way leaves the original alone.`,
 		Example: "  rootfence node set-address sink-0 --host 10.0.9.7",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -91,8 +94,10 @@ func writeRelocation(w io.Writer, moved addedNode, offline bool) error {
 		moved.Name, moved.URL, moved.Host)
 	say(w, "  rootfence serve --config %s", moved.Config)
 	if offline {
-		say(w, "The map is unchanged. Give every node its node.json and restart it, "+
-			"then run this again without --offline.")
+		say(w, "The map is unchanged. After the last move, give every node its node.json and every edge its "+
+			"edge.json, and restart them. Then run this again without --offline.")
+	} else {
+		say(w, "Give every edge its edge.json before its next start.")
 	}
 	return nil
 }

@@ -62,7 +62,21 @@ func Digest(authority *x509.Certificate) string {
 	return hex.EncodeToString(sum[:])
 }
 
+// explainHandshake adds the likely cause to a disagreement about ALPN, for which package tls has no type.
+func explainHandshake(err error) error {
+	if !strings.Contains(err.Error(), "application protocol") {
+		return err
+	}
+	return fmt.Errorf("the other end has another moveId in its node.json, so it is of a copy of this cluster, or one "+
+		"of the two lacks its files from the last `node set-address --offline` (%w)", err)
+}
+
 func newTLSConfig(c Config) *tls.Config {
+	// A node of any release refuses a protocol that it does not know, so the original need not know of moves.
+	spoken := protocol
+	if c.MoveID != "" {
+		spoken += "/" + c.MoveID
+	}
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{c.Certificate},
@@ -70,7 +84,7 @@ func newTLSConfig(c Config) *tls.Config {
 		ClientCAs:    c.Authorities,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
 		ServerName:   ServerName,
-		NextProtos:   []string{protocol},
+		NextProtos:   []string{spoken},
 		// Every connection proves its certificate afresh.
 		SessionTicketsDisabled: true,
 		// Small first records help a browser to paint early, and only cost CPU here.

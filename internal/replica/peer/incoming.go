@@ -74,7 +74,7 @@ func (t *Transport) acceptPeer(conn *tls.Conn) (topology.NodeID, error) {
 		return 0, err
 	}
 	if err := conn.Handshake(); err != nil {
-		return 0, err
+		return 0, explainHandshake(err)
 	}
 	from, err := t.admit(conn)
 	if err != nil {

@@ -119,6 +119,7 @@ func (l *link) connect(ctx context.Context) error {
 	}
 	if l.conn, err = t.dial(ctx, l.to, address); err == nil {
 		l.retry = 0
+		t.foundAt.Store(l.to, address)
 		return nil
 	}
 	// A Move outlives its use in the node's file, and applies again if the node has moved back. So both are tried.

@@ -97,7 +97,7 @@ func (t *Transport) introduce(out *outgoing, to topology.NodeID, address string)
 		}
 	}
 	if err := out.tls.Handshake(); err != nil {
-		return err
+		return explainHandshake(err)
 	}
 	other, err := t.identify(out.tls)
 	if err != nil {

@@ -85,6 +85,32 @@ func TestAMoveDoesNotHideANodeThatHasMovedBack(t *testing.T) {
 	sender.reach(back, "at its first address")
 }
 
+func TestOnlyNodesOfOneOfflineMoveArePeers(t *testing.T) {
+	c := newCluster(t)
+	original, config := c.start(2), c.config(1)
+	config.MoveID = "0123456789abcdef"
+	serve(t, config, listen(t)).failToReach(2, original)
+}
+
+func TestClientsGetAMovesURLUntilTheNodeIsFoundBack(t *testing.T) {
+	c := newCluster(t)
+	back := c.start(2)
+	c.start(3)
+	config, entry := c.config(1), c.entry(2)
+	move := peer.Move{Node: entry.Name, From: entry.PeerAddress, To: c.entry(3).PeerAddress, URL: "http://127.0.0.1:1"}
+	config.Moved = []peer.Move{move}
+	unconnected := peer.New(config)
+	defer unconnected.Close()
+	if url := unconnected.URLOf(entry); url != move.URL {
+		t.Errorf("a node that has moved is at %s", url)
+	}
+	sender := serve(t, config, listen(t))
+	sender.reach(back, "at its first address")
+	if url := sender.URLOf(entry); url != entry.Url {
+		t.Errorf("a node that has moved back is at %s", url)
+	}
+}
+
 func TestANodeThatIsNewerThanTheMapIsHeard(t *testing.T) {
 	c := newCluster(t)
 	receiver := c.start(1)

@@ -7,7 +7,8 @@
 // Each lane to each node has a connection of its own, dialled when it is first
 // needed, which carries frames one way: a 4-byte big-endian length, then the
 // frame. The way back carries only heartbeats, by which the dialler knows that
-// the connection is alive. The format's version is agreed in the handshake.
+// the connection is alive. The format's version is agreed in the handshake, and
+// so is Config.MoveID, since a copy of a cluster has the original's certificates.
 package peer
 
 import (
@@ -41,17 +42,11 @@ type Config struct {
 	// Proxy is the address of an HTTP CONNECT proxy for every dial, or empty.
 	Proxy string
 	Moved []Move
+	// MoveID names the last offline move of the node's files. Only nodes with the same one are peers.
+	MoveID string
 	// MaxHandshakes bounds the connections that have not yet proved who they are. It defaults to 512.
 	MaxHandshakes int
 	Log           *slog.Logger
-}
-
-// Move says where a node is while the map still has its old address. The control
-// group needs it when its own members move, since it cannot change the map until they meet.
-type Move struct {
-	Node string `json:"node"`
-	From string `json:"from"`
-	To   string `json:"to"`
 }
 
 // Transport is a replica.Network. It is safe for concurrent use.
@@ -74,6 +69,8 @@ type Transport struct {
 	incoming map[*tls.Conn]*identity
 	// met maps a node to its *identity at the last handshake.
 	met sync.Map
+	// foundAt maps a node to the address at which it last accepted this one.
+	foundAt sync.Map
 
 	// filled has the links that have got their first frame since the last Flush.
 	filling sync.Mutex
@@ -105,6 +102,9 @@ func (t *Transport) Serve(listener net.Listener, receive func(from topology.Node
 	context.AfterFunc(t.ctx, func() { listener.Close() })
 	t.workers.Go(func() { t.accept(listener, receive) })
 	t.workers.Go(t.sendHeartbeats)
+	if len(t.moved) > 0 {
+		t.workers.Go(t.locateMoved)
+	}
 }
 
 // Send implements replica.Network.
@@ -145,19 +145,6 @@ func (t *Transport) addLink(r route) *link {
 		t.links[r] = t.startLink(r, address)
 	}
 	return t.links[r]
-}
-
-func (t *Transport) addressOf(m *topology.Map, id topology.NodeID) string {
-	node := m.Node(id)
-	if node == nil || node.Removed {
-		return ""
-	}
-	for _, move := range t.moved {
-		if move.Node == node.Name && move.From == node.PeerAddress {
-			return move.To
-		}
-	}
-	return node.PeerAddress
 }
 
 // SetMap follows a newer map: it leaves addresses that have changed,

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -93,8 +95,14 @@ func (p *Plan) ForgetRemoved(dir string, m *apiv1.ClusterMap) error {
 		entry, _ := control.FindNode(m, n.Name)
 		return entry == nil || entry.Removed
 	}
-	if m.Version > p.Map.Version && slices.ContainsFunc(p.Nodes, removed) {
-		return p.Follow(dir, m)
+	if m.Version <= p.Map.Version || !slices.ContainsFunc(p.Nodes, removed) {
+		return nil
 	}
-	return nil
+	// A client's map has no peer addresses, and an offline move needs them.
+	m = proto.CloneOf(m)
+	for _, entry := range m.Nodes {
+		known, _ := control.FindNode(p.Map, entry.Name)
+		entry.PeerAddress = known.GetPeerAddress()
+	}
+	return p.Follow(dir, m)
 }

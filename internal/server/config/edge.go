@@ -18,6 +18,8 @@ type EdgeSettings struct {
 	Name    string `json:"name"`
 	// Cluster is the id of the only cluster that the edge sends calls to.
 	Cluster string `json:"cluster"`
+	// MoveID is Plan.MoveID. If it is set, the edge calls only nodes that have the same.
+	MoveID string `json:"moveId,omitempty"`
 	// Nodes has the URLs at which the edge first asks for the map, by the nodes' names.
 	Nodes   map[string]string `json:"nodes"`
 	DataDir string            `json:"dataDir"`

@@ -176,7 +176,7 @@ func (p *Plan) checkAgainstEdges(n *Placement) error {
 
 // describeClusterTo sets the settings that follow from the plan.
 func (p *Plan) describeClusterTo(s *EdgeSettings) {
-	s.Nodes, s.Except = NodeURLs(p.Map), nil
+	s.Nodes, s.MoveID, s.Except = NodeURLs(p.Map), p.MoveID, nil
 	for _, service := range p.Description.Services {
 		isOwn := func(e *EdgePlacement) bool { return e.Only == service.Name }
 		if s.Only != service.Name && (service.Isolated || slices.ContainsFunc(p.Edges, isOwn)) {

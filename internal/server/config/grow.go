@@ -167,7 +167,7 @@ func (p *Plan) addNewcomer(name string, site Site, model Settings) (Newcomer, er
 	scratch := &placer{Plan: &Plan{Description: p.Description, Map: &apiv1.ClusterMap{}}}
 	node := scratch.addNode(name, machine).Placement
 	node.Settings = model.withIdentityOf(node.Settings)
-	node.Archive = p.Description.Archive
+	node.Archive, node.MoveID = p.Description.Archive, p.MoveID
 	for _, address := range node.serviceListeners() {
 		*address = scratch.nextAddress(machine)
 	}

@@ -43,6 +43,9 @@ type Plan struct {
 	Edges       []*EdgePlacement  `json:"edges,omitempty"`
 	Map         *apiv1.ClusterMap `json:"map"`
 	Secrets     *Secrets          `json:"-"`
+	// MoveID is drawn at each offline move. Files that were moved so may be a copy whose original still runs, with
+	// the same keys, at the addresses in the map. Nodes, edges and commands act only with those that have their own id.
+	MoveID string `json:"moveId,omitempty"`
 
 	// inherited is what a restored cluster's control state begins with, besides the map and the first key.
 	inherited *pb.ControlState
@@ -110,6 +113,12 @@ func ReadPlan(dir string) (*Plan, error) {
 	plan.Secrets = new(Secrets)
 	if err := readSecretJSON(filepath.Join(dir, secretsFile), plan.Secrets); err != nil {
 		return nil, err
+	}
+	// Release 0.6.0 could save a map without its peer addresses.
+	for _, entry := range plan.Map.GetNodes() {
+		if n := plan.Node(entry.Name); n != nil && entry.PeerAddress == "" {
+			entry.PeerAddress = n.address(n.PeerListen)
+		}
 	}
 	return plan, nil
 }
@@ -223,6 +232,7 @@ func (p *Plan) ClusterFile(dir string) *client.ClusterFile {
 		OperatorKey: p.Secrets.OperatorKey,
 		TrustFile:   filepath.Join(dir, trustFile),
 		Edges:       p.clusterEdges(dir),
+		MoveID:      p.MoveID,
 	}
 	for _, node := range p.Nodes {
 		if node.TLS != nil {

@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net"
@@ -20,6 +21,16 @@ import (
 // probeTimeout is how long CheckFree waits at an address.
 const probeTimeout = 500 * time.Millisecond
 
+// moveIDSize is the random bytes in a Plan.MoveID.
+const moveIDSize = 8
+
+func checkMoveID(id string) error {
+	if raw, err := hex.DecodeString(id); id != "" && (err != nil || len(raw) != moveIDSize) {
+		return fmt.Errorf("moveId %.40q is not %d hexadecimal digits; copy it from another node", id, 2*moveIDSize)
+	}
+	return nil
+}
+
 // Relocation is a node's planned change of address.
 type Relocation struct {
 	// Entry is what the cluster map needs to know of it.
@@ -30,6 +41,8 @@ type Relocation struct {
 	settings Settings
 	// listed is its peer address in the map that the plan last saw.
 	listed string
+	// before is its peer address by its own files. A command that is repeated finds the new one there.
+	before string
 	// claims has the new addresses at which only another program could answer.
 	claims []string
 }
@@ -56,6 +69,7 @@ func (p *Plan) Relocate(dir, name string, site Site) (*Relocation, error) {
 		return nil, err
 	}
 	had, hadHost := r.settings.ports(), r.node.Host
+	r.before = r.node.address(r.settings.PeerListen)
 	r.node.Host = site.Host
 	r.node.OperatorListen = r.settings.OperatorListen
 	r.node.listenAt(site)
@@ -146,10 +160,22 @@ func (s *Settings) listenAt(site Site) {
 	}
 }
 
-// SaveRelocation writes the node's settings, a certificate for its new host, and its entry in cluster.json.
-// The map is the cluster's, with the change in it. If it is nil, each node's settings get the new address instead.
+// SaveRelocation writes the node's settings, a certificate for its new host, and its URLs in cluster.json and in each
+// edge.json. The map is the cluster's, with the change in it. If it is nil, the move is offline: each node's settings
+// get the new address instead, and all files get a new MoveID.
 func (p *Plan) SaveRelocation(dir string, r *Relocation, m *apiv1.ClusterMap) error {
 	p.Map = cmp.Or(m, p.Map)
+	entry, err := control.FindNode(p.Map, r.node.Name)
+	if err != nil {
+		return err
+	}
+	entry.Url = r.Entry.Url
+	if m == nil && (p.MoveID == "" || r.before != r.Entry.PeerAddress) {
+		p.MoveID = hex.EncodeToString(random(moveIDSize))
+	}
+	for _, n := range p.Nodes {
+		n.MoveID = p.MoveID
+	}
 	if err := errors.Join(p.Save(dir), WriteJSON(SettingsPath(dir, r.node.Name), &r.settings)); err != nil {
 		return err
 	}
@@ -157,7 +183,7 @@ func (p *Plan) SaveRelocation(dir string, r *Relocation, m *apiv1.ClusterMap) er
 		return err
 	}
 	for _, n := range p.Nodes {
-		if err := r.tell(SettingsPath(dir, n.Name), m == nil); err != nil {
+		if err := r.tell(SettingsPath(dir, n.Name), p.MoveID, m == nil); err != nil {
 			return err
 		}
 	}
@@ -172,12 +198,12 @@ func (p *Plan) SaveRelocation(dir string, r *Relocation, m *apiv1.ClusterMap) er
 			file.Nodes[i].Argv = old.Argv
 		}
 	}
-	file.CAFile = cmp.Or(file.CAFile, p.ClusterFile(dir).CAFile)
-	return WriteClusterFile(dir, file)
+	file.CAFile, file.MoveID = cmp.Or(file.CAFile, p.ClusterFile(dir).CAFile), p.MoveID
+	return errors.Join(WriteClusterFile(dir, file), p.writeEdges(dir))
 }
 
 // tell enters the relocation in one node's movedPeers or, once the map has it, takes it out.
-func (r *Relocation) tell(path string, pending bool) error {
+func (r *Relocation) tell(path, moveID string, pending bool) error {
 	var settings Settings
 	if err := ReadJSON(path, &settings); err != nil {
 		return err
@@ -186,11 +212,11 @@ func (r *Relocation) tell(path string, pending bool) error {
 		return m.Node == r.node.Name
 	})
 	if pending {
-		moves = append(moves, peer.Move{Node: r.node.Name, From: r.listed, To: r.Entry.PeerAddress})
+		moves = append(moves, peer.Move{Node: r.node.Name, From: r.listed, To: r.Entry.PeerAddress, URL: r.Entry.Url})
 	}
-	if slices.Equal(moves, settings.MovedPeers) {
+	if slices.Equal(moves, settings.MovedPeers) && settings.MoveID == moveID {
 		return nil
 	}
-	settings.MovedPeers = moves
+	settings.MovedPeers, settings.MoveID = moves, moveID
 	return WriteJSON(path, &settings)
 }

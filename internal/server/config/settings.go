@@ -59,6 +59,8 @@ type Settings struct {
 	PeerProxy string `json:"peerProxy,omitempty"`
 	// MovedPeers has the nodes whose address in the cluster map is out of date.
 	MovedPeers []peer.Move `json:"movedPeers,omitempty"`
+	// MoveID is Plan.MoveID. The node's peers are those that have the same.
+	MoveID string `json:"moveId,omitempty"`
 	// TLS protects every port but the peers'. Without it they must be on loopback.
 	TLS *ClientTLS `json:"tls,omitzero"`
 	// Authority says that the node serves Authority calls and may hold shards.
@@ -239,6 +241,7 @@ func (s *Settings) check() error {
 	if s.OperatorListen != "" {
 		problems = append(problems, s.checkClientAddress("operatorListen", s.OperatorListen))
 	}
+	problems = append(problems, checkMoveID(s.MoveID))
 	for _, move := range s.MovedPeers {
 		problems = append(problems, checkAddress("the new address of "+move.Node+" in movedPeers", move.To))
 	}

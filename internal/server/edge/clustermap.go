@@ -19,6 +19,7 @@ func (c cluster) GetMap(ctx context.Context, request *apiv1.GetMapRequest) (*api
 	m := c.uplink.Map()
 	reply := &apiv1.GetMapResponse{
 		Map: &apiv1.ClusterMap{ClusterId: m.ClusterId, Version: m.Version}, Edge: c.config.Name,
+		MoveId: c.config.MoveID,
 	}
 	if known := request.GetKnownVersion(); known == 0 || known < m.Version {
 		reply.Map = proto.CloneOf(m)
