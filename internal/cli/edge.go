@@ -97,8 +97,8 @@ func newEdgeRemoveCommand() *cobra.Command {
 	}
 	cluster := addClusterFlags(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
-		return cluster.editPlanOffline(func(plan *config.Plan, dir string) error {
-			if err := revokeEdgeKey(command, cluster, plan, args[0]); err != nil {
+		return cluster.editPlan(command.Context(), nil, func(plan *config.Plan, dir string) error {
+			if err := revokeEdgeKey(command, cluster, plan, dir, args[0]); err != nil {
 				return err
 			}
 			if err := plan.RemoveEdge(dir, args[0]); err != nil {

@@ -32,9 +32,9 @@ const otherCopyAdvice = "use the directory in which its keys were last changed o
 	"see `rootfence rotate reclaim --help`"
 
 // CheckRevision refuses a plan that would give a node older or other keys than the cluster's. The plan may lack
-// a service.
+// a service, but none of its own nodes', whose files would then lack it too.
 func (p *Plan) CheckRevision(dir string, health *apiv1.Health) error {
-	if err := p.checkNodes(dir, health); err != nil {
+	if err := cmp.Or(p.checkNodes(dir, health), p.checkOwnNodes(dir, health)); err != nil {
 		return err
 	}
 	if revision := health.Fingerprints.GetRevision(); revision > p.Secrets.Revision {
@@ -54,8 +54,31 @@ func (p *Plan) CheckReclaim(dir string, health *apiv1.Health) error {
 			return fmt.Errorf("%s does not answer, so it may run with keys that %s lacks; start it, or replace it",
 				n.Node.Name, dir)
 		}
+		// A sink has the key of a service from the moment that it loads it, which is before the map has the service.
+		if at := slices.IndexFunc(n.Status.Services, p.lacksService); at >= 0 {
+			return fmt.Errorf("%s has loaded the service %q with a key that %s lacks; finish `service add` in the "+
+				"directory that has the key, or give the node its files from this one and restart it",
+				n.Node.Name, n.Status.Services[at], dir)
+		}
 	}
 	return cmp.Or(p.checkNodes(dir, health), p.checkServices(dir, health))
+}
+
+func (p *Plan) lacksService(name string) bool {
+	_, known := p.Secrets.Signing[name]
+	return !known
+}
+
+func (p *Plan) checkOwnNodes(dir string, health *apiv1.Health) error {
+	for _, g := range health.Groups {
+		for _, member := range g.Members {
+			if g.Kind == topology.KindSink && p.lacksService(g.Service) && p.Node(member) != nil {
+				return fmt.Errorf("%s runs the service %q, which %s lacks; use the directory in which it was added",
+					member, g.Service, dir)
+			}
+		}
+	}
+	return nil
 }
 
 // checkNodes and checkServices go by what runs. That is all there is to go by until keys are first registered.
@@ -81,7 +104,7 @@ func (p *Plan) checkServices(dir string, health *apiv1.Health) error {
 	for _, g := range health.Groups {
 		// A service that does not run may be from an interrupted command, which made no key and must be repeatable.
 		runs := g.Leader != "" || len(g.Replicas) > 0
-		if _, known := p.Secrets.Signing[g.Service]; !known && g.Kind == topology.KindSink && runs {
+		if p.lacksService(g.Service) && g.Kind == topology.KindSink && runs {
 			return fmt.Errorf("the service %q runs with a key that %s lacks; "+
 				"use the directory in which it was added", g.Service, dir)
 		}

@@ -113,3 +113,55 @@ func TestADistrustedKeyThatIsNotRetiredStaysOutOfTheTrustFile(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyThatIsDistrustedBeforeItsRotationStaysOut(t *testing.T) {
+	dir, plan := written(t, sharing(3, 0))
+	path, trust := filepath.Join(dir, "trust.json"), plan.Trust()
+	leaked := trust.Keys[len(trust.Keys)-1]
+	trust.Keys = trust.Keys[:len(trust.Keys)-1]
+	must.Do(t, config.WriteJSON(path, trust))
+	for _, step := range []config.Step{config.StepAdd, config.StepUse, config.StepRetire} {
+		must.Get(plan.RotateSigning(step))
+		must.Do(t, plan.Save(dir))
+		keys := must.Get(certificate.ReadTrust(path)).Keys
+		isLeaked := func(k certificate.TrustedKey) bool { return k.ID == leaked.ID }
+		if slices.ContainsFunc(keys, isLeaked) || len(keys) != len(plan.Trust().Keys)-1 {
+			t.Errorf("after %s, the trust file has %d of %d keys", step, len(keys), len(plan.Trust().Keys))
+		}
+	}
+}
+
+func TestAPlanThatLacksAServiceOfItsOwnNodeIsRefused(t *testing.T) {
+	dir, plan := written(t, sharing(3, 0))
+	node := plan.Map.Nodes[len(plan.Map.Nodes)-1]
+	loaded := &apiv1.NodeHealth{Node: node, Status: &apiv1.NodeStatus{Services: []string{"added"}}}
+	wantError(t, plan.CheckReclaim(dir, &apiv1.Health{Nodes: []*apiv1.NodeHealth{loaded}}), "added", "lacks")
+	group := &apiv1.GroupHealth{Kind: topology.KindSink, Service: "added", Members: []string{node.Name}}
+	wantError(t, plan.CheckRevision(dir, &apiv1.Health{Groups: []*apiv1.GroupHealth{group}}), "added", "lacks")
+}
+
+func TestKeysFollowOnlyThoseThatTheyHaveOrReplace(t *testing.T) {
+	keys := func(revision uint64, seed string, owners ...string) *config.Keys {
+		k := &config.Keys{Revision: revision, Signing: map[string]config.SecretList{}}
+		for _, owner := range owners {
+			k.Signing[owner] = config.SecretList{Active: 1, Keys: map[uint16][]byte{1: []byte(seed)}}
+		}
+		return k
+	}
+	held := keys(2, "ours", "a", "b")
+	for name, c := range map[string]struct {
+		offered *config.Keys
+		follows bool
+	}{
+		"the same":           {held, true},
+		"one more service":   {keys(2, "ours", "a", "b", "c"), true},
+		"reclaimed":          {keys(3, "other", "a"), true},
+		"an older revision":  {keys(1, "ours", "a", "b"), false},
+		"one service less":   {keys(2, "ours", "a"), false},
+		"another copy's own": {keys(2, "other", "a", "b"), false},
+	} {
+		if got := c.offered.Follows(held); got != c.follows {
+			t.Errorf("%s: Follows is %t", name, got)
+		}
+	}
+}

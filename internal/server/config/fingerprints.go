@@ -38,6 +38,20 @@ func (k *Keys) Fingerprints() *apiv1.KeyFingerprints {
 	return &apiv1.KeyFingerprints{Revision: k.Revision, Lists: lists}
 }
 
+// Follows reports that the keys may replace the old ones: they are of a later revision, or have all of the same one.
+func (k *Keys) Follows(old *Keys) bool {
+	if k.Revision != old.Revision {
+		return k.Revision > old.Revision
+	}
+	own := k.Fingerprints()
+	for purpose, list := range old.Fingerprints().Lists {
+		if !slices.Equal(own.Lists[purpose].GetWhole(), list.Whole) {
+			return false
+		}
+	}
+	return true
+}
+
 func fingerprintsOf(list SecretList) *apiv1.KeyListFingerprints {
 	each, whole := map[uint32][]byte{}, binary.BigEndian.AppendUint16(nil, list.Active)
 	for _, id := range slices.Sorted(maps.Keys(list.Keys)) {

@@ -192,12 +192,15 @@ func (p *Plan) Save(dir string) error {
 }
 
 func (p *Plan) saveWith(dir string, trust *certificate.Trust) error {
+	// If the secrets went first, an interruption would leave a new key that looks removed from the trust file.
+	if err := WriteJSON(filepath.Join(dir, trustFile), trust); err != nil {
+		return err
+	}
 	if err := WriteJSON(filepath.Join(dir, secretsFile), p.Secrets); err != nil {
 		return err
 	}
 	return errors.Join(
 		WriteJSON(filepath.Join(dir, planFile), p),
-		WriteJSON(filepath.Join(dir, trustFile), trust),
 		writeFile(filepath.Join(dir, caFile), []byte(p.Secrets.authorityCertificates())),
 	)
 }

@@ -31,17 +31,22 @@ func (p *Plan) savedTrust(dir string) (*certificate.Trust, error) {
 	return saved, nil
 }
 
-// trustToSave leaves out the former keys that the operator has removed from dir's trust file.
+// trustToSave leaves out the keys that the operator has removed from dir's trust file. Those are the keys that the
+// file lacks and the saved secrets have, since a new key enters the trust file first.
 func (p *Plan) trustToSave(dir string) (*certificate.Trust, error) {
 	saved, err := p.savedTrust(dir)
 	if err != nil {
 		return nil, err
 	}
-	trust, former := p.Trust(), p.Secrets.formerSigningKeys()
+	before := new(Secrets)
+	if err := readSecretJSON(filepath.Join(dir, secretsFile), before); err != nil {
+		return nil, err
+	}
+	trust, known := p.Trust(), before.trust(p.Map.ClusterId).Keys
 	trust.Earlier = saved.Earlier // No command changes it after a restore.
 	trust.Keys = slices.DeleteFunc(trust.Keys, func(key certificate.TrustedKey) bool {
 		same := func(other certificate.TrustedKey) bool { return other.PublicKey.Equal(key.PublicKey) }
-		return slices.ContainsFunc(former, same) && !slices.ContainsFunc(saved.Keys, same)
+		return slices.ContainsFunc(known, same) && !slices.ContainsFunc(saved.Keys, same)
 	})
 	return trust, nil
 }

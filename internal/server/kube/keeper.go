@@ -144,18 +144,45 @@ func (k *Keeper) save(ctx context.Context) error {
 	if err := k.write(ctx, stored, files{packedKey: packed, copyKey: k.copyID}); err != nil {
 		return err
 	}
-	for name, share := range shares {
-		s, err := k.read(ctx, name)
-		if err != nil {
-			return err
-		}
-		if err := k.write(ctx, s, share); err != nil {
-			return err
-		}
+	if err := k.distribute(ctx, shares); err != nil {
+		return err
 	}
 	k.saved = current
 	k.Log.Info("saved the directory")
 	return nil
+}
+
+// distribute writes no Secret if the directory is older than one of them, which may have the only copy of its keys.
+// An old ca.pem, trust.json or operator key would do harm too.
+func (k *Keeper) distribute(ctx context.Context, shares map[string]files) (err error) {
+	stored := map[string]*secret{}
+	for name := range shares {
+		if stored[name], err = k.read(ctx, name); err != nil {
+			return err
+		}
+	}
+	for _, name := range []string{authoritySecret, sinkSecret} {
+		for file, content := range shares[name] {
+			if held := stored[name].Data[file]; held != nil && strings.HasSuffix(file, ".keys.json") &&
+				!mayReplaceKeys(held, content) {
+				return fmt.Errorf("%s in the Secret %s has keys that the directory lacks, so no Pod's files were "+
+					"changed; restore a newer backup of %s-%s and delete this Pod, or see "+
+					"`rootfence rotate reclaim --help`", file, stored[name].Metadata.Name, k.Name, directorySecret)
+			}
+		}
+	}
+	for name, share := range shares {
+		if err := k.write(ctx, stored[name], share); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mayReplaceKeys lets a damaged keys.json be replaced by any other.
+func mayReplaceKeys(held, offered []byte) bool {
+	var old, next config.Keys
+	return json.Unmarshal(held, &old) != nil || json.Unmarshal(offered, &next) == nil && next.Follows(&old)
 }
 
 // shares divides a cluster's directory among the Secrets that Pods and people read.
