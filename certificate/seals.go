@@ -123,7 +123,8 @@ func (s *sealedFacts) addTo(n *Counts) error {
 
 // CheckSeals holds a root's final certificate against those of its seals, which it asks for by id, newest first.
 // Verify must have returned them all. It fails unless the chain of seals is whole, settles each sealed carrier, and
-// counts the same calls for those carriers as the root's certificate does.
+// counts the same calls for those carriers as the root's certificate does. A root that was lost with its cluster
+// claims no quiescence, and may have a seal that was lost too. That seal places its carriers as indeterminate.
 func CheckSeals(root *Certificate, sealWithID func(id string) (*Certificate, error)) error {
 	if root == nil || root.evidence == nil {
 		return errors.New("seals can be held only against a certificate that Verify returned")
@@ -140,10 +141,12 @@ func CheckSeals(root *Certificate, sealWithID func(id string) (*Certificate, err
 			return fmt.Errorf("the certificate of the seal %.160q is provisional, or is not the one that is named",
 				link.Last)
 		}
+		isLost := seal.Incomplete != nil && root.Incomplete != nil
 		for i := range seal.evidence.carriers {
 			f := &seal.evidence.carriers[i]
 			word, bit := f.Carrier.Ordinal/64, uint64(1)<<(f.Carrier.Ordinal%64)
-			if sealed.covers(f.Carrier) && seen[word]&bit == 0 && seal.Carriers[i].Bucket != Indeterminate {
+			isPlaced := isLost || seal.Carriers[i].Bucket != Indeterminate
+			if sealed.covers(f.Carrier) && seen[word]&bit == 0 && isPlaced {
 				seen[word], found = seen[word]|bit, found+1
 				sum.Add(&f.Outcomes)
 			}

@@ -36,6 +36,11 @@ const followKeysUsage = "if the trust file is old, believe the keys that came af
 // See journal/restore-looks-first.md.
 const stoppedUsage = "you know that every node of the lost cluster has stopped, and is not only out of reach"
 
+// withoutClaimUsage is of a switch that lets a restore from a backup leave the cluster's own archive as it is. It is
+// off, since the old nodes would serve if they were started again. Turn it on once they cannot.
+// See journal/bugs/archive/old-cluster-acts-after-restore.md.
+const withoutClaimUsage = "the old cluster's own archive is lost for good or has a new address, or its disks are erased"
+
 // addRestoreFlags leaves r.OldNodes as it is, unless the operator gives their word.
 func addRestoreFlags(command *cobra.Command, r *generations.Restore) {
 	flags := command.Flags()
@@ -50,6 +55,7 @@ func addRestoreFlags(command *cobra.Command, r *generations.Restore) {
 	flags.BoolVar(&r.Older, "older-point", false,
 		"if the newest restore point is not whole, or the archive moved to a place that is lost, restore an older one")
 	stopped := flags.Bool("old-nodes-stopped", false, stoppedUsage)
+	flags.BoolVar(&r.WithoutClaim, "without-claim", false, withoutClaimUsage)
 	rehearse := flags.Bool("rehearse", false, "restore into another archive, and leave the old cluster alone")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if *stopped {
@@ -59,9 +65,9 @@ func addRestoreFlags(command *cobra.Command, r *generations.Restore) {
 		}
 		switch pinned := flags.Changed("trust"); {
 		case r.Location == "" && (pinned || r.Older || r.FollowKeys || *unpinned || *stopped || *rehearse ||
-			len(r.Also) > 0):
-			return errors.New("--trust, --follow-keys, --without-trust, --older-point, --also-from, --rehearse and " +
-				"--old-nodes-stopped are for a restore; add --restore-from")
+			r.WithoutClaim || len(r.Also) > 0):
+			return errors.New("--trust, --follow-keys, --without-trust, --older-point, --also-from, --rehearse, " +
+				"--without-claim and --old-nodes-stopped are for a restore; add --restore-from")
 		case *stopped && *rehearse:
 			return errors.New("--old-nodes-stopped takes the old cluster's place, and --rehearse leaves it alone; " +
 				"leave one out")
@@ -222,23 +228,9 @@ func setupCommands(p *pb.RestorePoint) (commands [][]string) {
 		add(flagsOf(provider.ProtoReflect()), "provider", "set", provider.Name)
 	}
 	for _, trust := range p.Trusts {
-		add(flagsOf(quotedForFlags(trust).ProtoReflect()), "identity", "trust", trust.Name)
+		add(flagsOf(trust.ProtoReflect()), "identity", "trust", trust.Name)
 	}
 	return commands
-}
-
-// quotedForFlags keeps a text with a comma from being read as two. Each part of a subject would be trusted.
-func quotedForFlags(t *apiv1.Trust) *apiv1.Trust {
-	t = proto.CloneOf(t)
-	for _, text := range []*string{&t.Issuer, &t.Audience, &t.NameClaim} {
-		*text = selector.SpellList([]string{*text})
-	}
-	for _, list := range [][]string{t.Subjects, t.Scopes} {
-		for i := range list {
-			list[i] = selector.SpellList(list[i : i+1])
-		}
-	}
-	return t
 }
 
 // settingsIn returns the settings that were in force for a service, and whether its declarations were about them.
@@ -280,6 +272,14 @@ func flagOf(field protoreflect.FieldDescriptor) string {
 	return flag
 }
 
+// singleFields have one value, which their flags read as a list of one.
+var singleFields = []protoreflect.Name{
+	"issuer", "audience", "name_claim", "email_label", "subject_label", "session_label",
+}
+
+// spellOne keeps a value with a comma from being read as two, each of which would be allowed, trusted or final.
+func spellOne(value protoreflect.Value) string { return selector.SpellList([]string{value.String()}) }
+
 // flagsOf spells the fields that are set, so that a new setting is printed without a change here.
 func flagsOf(message protoreflect.Message) (words []string) {
 	fields := message.Descriptor().Fields()
@@ -290,7 +290,7 @@ func flagsOf(message protoreflect.Message) (words []string) {
 		case flag == "--" || !message.Has(field):
 		case field.IsList():
 			for j := range value.List().Len() {
-				if item := value.List().Get(j).String(); !slices.Contains(words, flag+"="+item) {
+				if item := spellOne(value.List().Get(j)); !slices.Contains(words, flag+"="+item) {
 					words = append(words, flag+"="+item)
 				}
 			}
@@ -306,6 +306,8 @@ func flagsOf(message protoreflect.Message) (words []string) {
 			words = append(words, flag)
 		case strings.HasSuffix(string(field.Name()), "_ms"):
 			words = append(words, flag, fmt.Sprint(time.Duration(value.Uint())*time.Millisecond))
+		case slices.Contains(singleFields, field.Name()):
+			words = append(words, flag, spellOne(value))
 		default:
 			words = append(words, flag, value.String())
 		}

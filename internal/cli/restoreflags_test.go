@@ -34,3 +34,17 @@ func TestEveryFieldThatARestorePrintsHasItsFlag(t *testing.T) {
 		check(message.ProtoReflect().Descriptor().Fields())
 	}
 }
+
+func TestAValueThatARestorePrintsIsReadBackWhole(t *testing.T) {
+	const value = "sent, delivered"
+	for _, message := range []proto.Message{
+		&apiv1.Jobs{Committed: []string{value}}, &apiv1.Declarations{NoEffects: []string{value}},
+		&apiv1.Provider{Issuer: value}, &apiv1.Trust{Subjects: []string{value}}, &apiv1.Trust{Audience: value},
+	} {
+		_, printed, _ := strings.Cut(strings.Join(flagsOf(message.ProtoReflect()), "="), "=")
+		var read []string
+		if err := listOf(&read).Set(printed); err != nil || len(read) != 1 || read[0] != value {
+			t.Errorf("%v is printed as %s, which is read as %q (%v)", message, printed, read, err)
+		}
+	}
+}

@@ -164,3 +164,16 @@ func TestARestoreIntoANewPlaceKeepsTheOldNodesFromStarting(t *testing.T) {
 	s.exits(1, initStopped+from+"-again", "took the archive over", "restore from that cluster's own archive")
 	s.exits(1, "serve --config "+config.SettingsPath(s.spec.Dir, s.Nodes("authority")[0]), "has taken this one's place")
 }
+
+func TestARestoreFromABackupNeedsTheClustersOwnArchive(t *testing.T) {
+	s := startSite(t, payments())
+	s.describeNext(paymentsOnly)
+	s.awaitPoint()
+	s.Must(s.Cluster.Stop())
+	s.Must(os.CopyFS(filepath.Join(s.d.dir, "copy"), os.DirFS(s.archive)))
+	s.exits(1, initFromCopy, "nothing was restored or changed", s.archive, "--also-from")
+	s.Must(os.Rename(s.archive, s.archive+".away"))
+	const withUnmounted = initFromCopy + " --also-from archive --older-point"
+	s.exits(1, withUnmounted, "nothing was restored or changed", "--without-claim")
+	s.exits(0, withUnmounted+" --without-claim", s.archive+" was NOT taken over")
+}

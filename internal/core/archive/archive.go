@@ -55,6 +55,8 @@ const MaxObject = 1 << 30
 // Config is what the groups of one node need. A nil one means that the node has no archive.
 type Config struct {
 	Store Store
+	// Location is where the node's settings say that the Store is.
+	Location string
 	// After is how long an ended root stays on the nodes, and the rows of any root.
 	After time.Duration
 	// Signers has the key of each hosted service, and that of certificate.Authority.

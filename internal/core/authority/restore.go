@@ -265,7 +265,8 @@ func (m *machine) lose(root ident.Root, u *unfinished, from *archive.Past, versi
 			Bucket: string(certificate.Indeterminate), Why: certificate.WhyIncomplete,
 		})
 	}
-	record.Unattended = revocation.IsUnattended(record.Cut.Actor)
+	record.Unattended = revocation.IsUnattended(record.Cut.Actor) ||
+		version >= topology.SeventhVersion && record.Cut.Actor == restoreActor
 	m.save(root, record)
 	m.evidence.Put(string(root), &pb.Evidence{
 		Final: true, Forced: true, TimeMs: from.RestoredMs, KeyId: m.config.SigningKeyID,

@@ -59,6 +59,8 @@ func decideSuspensions(
 	case err != nil:
 	case change.GetSuspend() != nil:
 		entry.Event, err = d.suspend(change.GetSuspend())
+	case change.GetConfirmAllLost() != "":
+		entry.Event, err = d.confirmAllLost(change.GetConfirmAllLost())
 	default:
 		entry.Event, err = d.resume(change.GetResume())
 	}
@@ -126,6 +128,16 @@ func (d *draft) resume(r *apiv1.ResumeServicesRequest) (*apiv1.AuditEvent, error
 	slices.Sort(resumed.Services)
 	event := &apiv1.AuditEvent{Action: "resume-service", Target: auditTarget(resumed), Detail: "suspended by " + owner}
 	return event, nil
+}
+
+// confirmAllLost keeps a person's word for the services that are yet to be added. The others' partitions have it.
+func (d *draft) confirmAllLost(note string) (*apiv1.AuditEvent, error) {
+	err := d.clusterVersion().Require(topology.SeventhVersion, "confirming the lost calls of later services")
+	if err != nil || d.Suspensions.AllLostEnded {
+		return nil, err
+	}
+	d.Suspensions.AllLostEnded = true
+	return &apiv1.AuditEvent{Action: "confirm-ended", Target: topology.AllServices, Detail: note}, nil
 }
 
 func (d *draft) endSuspensions(scope topology.Scope, owner string) (ended []*apiv1.ServiceSuspension, _ error) {

@@ -83,13 +83,18 @@ func (m *Mover) NoteRecord(root ident.Root, record *pb.RootRecord) {
 	case record.Archive != nil:
 		stream.NoteMessage(NoteCopied, string(root), m.tombstoneOf(record))
 	default:
-		stream.NoteMessage(NoteUnfinished, string(root), &pb.RootRecord{
+		note := &pb.RootRecord{
 			Services: record.Services, Labels: record.Labels, Issuer: record.Issuer, OtherIssuers: record.OtherIssuers,
 			CreatedMs: record.CreatedMs, Layouts: record.Layouts, Cut: record.Cut, Loss: record.Loss,
 			TtlMs: record.TtlMs, ScopedKeys: record.ScopedKeys,
 			EndingsBefore: record.EndingsBefore, Observed: record.Observed, Stop: record.Stop,
 			Sealed: record.Sealed, LastSeal: record.LastSeal, RestoredStops: record.RestoredStops,
-		})
+		}
+		// Later certificates name a seal by its manifest's digest, which covers how its carriers have ended.
+		if record.Stop.IsSeal() && m.shard.Version() >= topology.SeventhVersion {
+			note.Finished, note.Stopped = record.Finished, record.Stopped
+		}
+		stream.NoteMessage(NoteUnfinished, string(root), note)
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 // SetRestore sets the fields that say what to restore.
 func (s *Spec) SetRestore(r generations.Restore) {
 	s.RestoreFrom, s.RestoreAlso, s.RestoreTrust = r.Location, r.Also, r.TrustFile
-	s.RestoreFollowKeys, s.RestoreOlder = r.FollowKeys, r.Older
+	s.RestoreFollowKeys, s.RestoreOlder, s.RestoreWithoutClaim = r.FollowKeys, r.Older, r.WithoutClaim
 	s.RestoreStopped = r.OldNodes == generations.SilenceVouchedFor
 	s.RestoreRehearsal = r.OldNodes == generations.SilenceIgnored
 }
@@ -33,7 +33,7 @@ func (s *Spec) findSource(ctx context.Context) (*generations.Source, error) {
 	}
 	r := generations.Restore{
 		Location: s.RestoreFrom, Also: s.RestoreAlso, TrustFile: s.RestoreTrust, FollowKeys: s.RestoreFollowKeys,
-		Older: s.RestoreOlder, OldNodes: generations.SilenceOnThisMachine,
+		Older: s.RestoreOlder, WithoutClaim: s.RestoreWithoutClaim, OldNodes: generations.SilenceOnThisMachine,
 	}
 	if s.RestoreStopped {
 		r.OldNodes = generations.SilenceVouchedFor

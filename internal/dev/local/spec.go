@@ -56,6 +56,8 @@ type Spec struct {
 	RestoreAlso                     []string
 	// RestoreStopped is the operator's word that the lost cluster's nodes have stopped. Their closed ports are enough.
 	RestoreStopped bool
+	// RestoreWithoutClaim is generations.Restore.WithoutClaim.
+	RestoreWithoutClaim bool
 	// RestoreRehearsal refuses a restore that has no Archive of its own.
 	RestoreRehearsal bool
 	// KeepPorts, if set, is given the claim on the cluster's ports, which otherwise ends when the cluster stops.

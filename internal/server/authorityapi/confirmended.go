@@ -47,7 +47,12 @@ func (a *Server) ConfirmEnded(ctx context.Context, r *apiv1.ConfirmEndedRequest)
 	if err := send(true); err != nil {
 		return nil, err
 	}
-	if err := send(false); err != nil {
+	if err = send(false); err == nil && r.AllLost && m.ClusterVersion() >= topology.SeventhVersion {
+		word := &pb.ChangeServiceSuspensions_ConfirmAllLost{ConfirmAllLost: r.Note}
+		_, err = relay.Ask(ctx, a.config.Caller, &pb.ChangeServiceSuspensions{Actor: actor, Change: word},
+			&relay.Call{To: a.controlGroup(), Writes: true, Allowed: a.stillHas(ctx, access.Revoker)})
+	}
+	if err != nil {
 		return nil, reason.OutcomeUnknown.Errorf("not every end is known to be recorded (%v); "+
 			"send the same request again", err)
 	}
@@ -99,18 +104,23 @@ func (calls endedCalls) addLost(m *topology.Map, r *apiv1.ConfirmEndedRequest) e
 	}
 	for _, service := range r.LostAt {
 		if !found[service] {
-			return reason.NotFound.Errorf("no external service named %.60q was restored, so nothing was confirmed",
-				service)
+			return reason.NotFound.Errorf("this cluster was not restored, or has no external service named %.60q, so "+
+				"nothing was confirmed", service)
 		}
 	}
-	if r.AllLost && len(found) == 0 {
-		return reason.NotFound.Errorf("no external service of this cluster was restored, so nothing was confirmed")
+	if r.AllLost && m.Proto.Generation <= 1 {
+		return reason.NotFound.Errorf("this cluster was not restored, so nothing was confirmed")
 	}
 	return nil
 }
 
-// mayHaveLostCalls reports an external service's partition that was restored. The archive lacks a lost cluster's last
-// moments, so this holds even if the restore found no open permit.
+// awaitsWordOnLostCalls reports that the partition must itself have been told that the lost cluster's calls have ended.
+func awaitsWordOnLostCalls(state *pb.ControlState, g *apiv1.Group) bool {
+	return mayHaveLostCalls(state.Map, g) && !state.Suspensions.GetAllLostEnded()
+}
+
+// mayHaveLostCalls reports a partition that answers for a lost cluster's calls at an external service. The archive
+// lacks that cluster's last moments, so this holds even if the restore found no open permit, or no such service.
 func mayHaveLostCalls(m *apiv1.ClusterMap, g *apiv1.Group) bool {
 	isExternal := func(s *apiv1.Service) bool { return s.Name == g.Service && s.External }
 	if m.Generation <= 1 || !slices.ContainsFunc(m.Services, isExternal) {
@@ -120,5 +130,5 @@ func mayHaveLostCalls(m *apiv1.ClusterMap, g *apiv1.Group) bool {
 	for _, restored := range m.Restored {
 		lastGroup = restored.GetLastGroup()
 	}
-	return lastGroup == 0 || g.Id <= lastGroup
+	return lastGroup == 0 || g.Id <= lastGroup || !g.Added
 }

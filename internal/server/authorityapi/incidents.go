@@ -204,7 +204,7 @@ func (a *Server) cutByKey(ctx context.Context, state *apiv1.Revocation, untilMs 
 // incidentOf returns an id of the incident that cut the epoch, or "" if none did.
 func incidentOf(state *apiv1.Revocation) string {
 	at, err := time.Parse(time.RFC3339, state.RevokedAt)
-	if err != nil || revocation.Unattended(state) || state.Incomplete && state.RevokedBy == revocation.ByRestore {
+	if err != nil || revocation.Unattended(state) {
 		return ""
 	}
 	return incidentID(at, state.RevokedBy, state.Reason)

@@ -58,7 +58,7 @@ func (a *Server) followServiceStep(
 				group: &topology.Group{ID: topology.GroupID(g.Id), Name: g.Name, Service: g.Service},
 				asked: &pb.ServiceStep{Step: s.GetStep(), Suspended: topology.Covers(s, g.Service)},
 
-				restored: mayHaveLostCalls(state.Map, g),
+				restored: awaitsWordOnLostCalls(state, g),
 			})
 		}
 	}

@@ -74,7 +74,8 @@ type checker struct {
 	readRows map[rowsKey]bool
 	// spans has the keys of each root's spans, in order.
 	spans map[rowsKey][]rowsKey
-	// lostGenerations has the errors of earlier ones that are missing, and givenUp the objects not to look for.
+	// lostGenerations has the errors of earlier ones that are missing, or lack their last point.
+	// givenUp has the objects not to look for.
 	lostGenerations map[string]error
 	givenUp         map[string]bool
 	// listed has the keys that each cluster's point lists, by the cluster. See retired.go.
@@ -133,13 +134,18 @@ func (c *checker) readStreams(newest uint32) {
 			continue // It was claimed, and never used.
 		}
 		var err error
-		if points[generation], next, err = c.findPoint(folder{c.store, generation}, next); err == nil {
+		f, successor := folder{c.store, generation}, next
+		if points[generation], next, err = c.findPoint(f, successor); err == nil {
 			continue
 		}
 		err = fmt.Errorf("generation %d: %w", generation, err)
-		if generation < newest && points[generation] == nil && errors.Is(err, archive.ErrMissing) {
+		switch isLost := generation < newest && errors.Is(err, archive.ErrMissing); {
+		case isLost && points[generation] == nil:
 			c.lostGenerations[archive.GenerationFolder(generation)] = err
-		} else {
+		case isLost && successor != nil:
+			// A backup from before a restore ends with an earlier point, up to which it is checked.
+			c.lostGenerations[f.points().Name(successor.Point)] = err
+		default:
 			c.note(err)
 		}
 	}

@@ -1,9 +1,12 @@
 package generations
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -21,18 +24,44 @@ const (
 	maxDepth = 5
 )
 
-// copyArchive copies every object of one archive to an empty place.
+// copyFile is the first object of a copy, and has the digest of what is being copied.
+const copyFile = "copy.json"
+
+// beginCopy refuses a place that has history, unless an interrupted copy of the same archive has left it. A claim of
+// either place ends that, since it raises the place's newest generation.
+func beginCopy(source folder, location string, to archive.Store) error {
+	record, err := source.recordByPoint(nil)
+	if record == nil {
+		return err
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %d", location, record.Cluster, source.generation))
+	note := fmt.Appendf(nil, "{\"of\": \"%x\"}\n", digest)
+	newest, err := newestGeneration(to)
+	if errors.Is(err, errNoArchive) {
+		return archive.PutChecked(to, copyFile, note)
+	} else if err != nil {
+		return err
+	}
+	found, err := to.Get(copyFile, 0, maxFileBytes)
+	if unlessLoss(err) != nil {
+		return err
+	}
+	if newest > source.generation || !bytes.Equal(found, note) {
+		return errors.New("the new archive has a cluster's history already; choose an empty place")
+	}
+	return nil
+}
+
+// copyArchive copies every object of one archive to an empty place, or finishes such a copy.
 func copyArchive(ctx context.Context, location string, to archive.Store) error {
 	from, err := objectstore.Open(ctx, location)
 	if err != nil {
 		return err
 	}
-	if _, err := newestGeneration(to); err == nil {
-		return errors.New("the new archive has a cluster's history already; choose an empty place")
-	} else if !errors.Is(err, errNoArchive) {
-		return err
-	}
 	newest, err := newestGeneration(from)
+	if err == nil {
+		err = beginCopy(folder{from, newest}, location, to)
+	}
 	for generation := uint32(1); err == nil && generation <= newest; generation++ {
 		err = copyFolder(ctx, from, to, archive.GenerationFolder(generation))
 	}

@@ -6,6 +6,7 @@
 //	generation-N/_points/          the restore points: see package archive
 //	generation-N/_moves/           the moves to this place and away from it: see move.go and departure.go
 //	generation-N/GROUP/            one group's stream and packs: see package archive
+//	copy.json                      which archive a restore has copied here, if any: see copy.go
 //
 // Only an operator's command claims a folder. A node writes nowhere else, so one whose directory is not
 // mounted archives nothing, and keeps everything.
@@ -170,6 +171,8 @@ func Claim(store archive.Store, plan *config.Plan, from *Origin) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("the archive cannot be read: %w", err)
+	case r.Cluster == cluster && from != nil:
+		return f.claimSkipped(cluster, from.RestoredMs)
 	case r.Cluster == cluster:
 		return nil
 	case from != nil:

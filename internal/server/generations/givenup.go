@@ -24,7 +24,7 @@ const givenUpAdvice = "A loss of the archive was accepted. If that is all that i
 // givenUp is accepted-loss.json. It is empty until the second time.
 type givenUp struct {
 	Cluster string `json:"cluster,omitempty"`
-	// Objects has the names of packs, and of the folders of earlier generations.
+	// Objects has the names of packs, and of the folders or the last points of earlier generations.
 	Objects   []string `json:"objects,omitempty"`
 	KeyID     string   `json:"keyId,omitempty"`
 	Signature []byte   `json:"signature,omitempty"`

@@ -46,7 +46,7 @@ func Keep(ctx context.Context, c *config.Node, m *topology.Map) (*Keeper, error)
 	}
 	k := &Keeper{node: c, folder: folder{store, m.Proto.Generation}, stopped: make(chan error, 1)}
 	k.groups = &archive.Config{
-		Store: k.claimed(), After: c.Archive.After(), KeyChanges: c.Keys.Changes,
+		Store: k.claimed(), Location: c.Archive.Location, After: c.Archive.After(), KeyChanges: c.Keys.Changes,
 		Go: func(job func()) { go job() }, Together: together, Stop: k.stop,
 		Random: func(secret []byte) { _, _ = rand.Read(secret) }, // It never fails.
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/base/phrase"
+	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
@@ -53,6 +54,20 @@ const (
 	absentHere
 )
 
+// askNodes returns the state of each node in a point's map.
+func askNodes(ctx context.Context, p *archive.Point) []nodeState {
+	states := make([]nodeState, len(p.Map.Nodes))
+	var asking sync.WaitGroup
+	for i, n := range p.Map.Nodes {
+		// Without a restore point the map is not signed, and anyone may have written its addresses.
+		if !n.Removed && p.Number > 0 {
+			asking.Go(func() { states[i] = ask(ctx, n.Url, p.Map.ClusterId) })
+		}
+	}
+	asking.Wait()
+	return states
+}
+
 // checkOldNodes refuses while the lost cluster may still run, unless this is a rehearsal. A restore into a new place
 // looks just like one, so the operator says which it is. Only a cluster on one machine is taken for one unasked.
 func (s *Source) checkOldNodes(ctx context.Context) error {
@@ -66,15 +81,7 @@ func (s *Source) checkOldNodes(ctx context.Context) error {
 		s.Rehearsal = true
 		return nil
 	}
-	states := make([]nodeState, len(s.Map.Nodes))
-	var asking sync.WaitGroup
-	for i, n := range s.Map.Nodes {
-		// Without a restore point the map is not signed, and anyone may have written its addresses.
-		if !n.Removed && s.Number > 0 {
-			asking.Go(func() { states[i] = ask(ctx, n.Url, s.Map.ClusterId) })
-		}
-	}
-	asking.Wait()
+	states := askNodes(ctx, s.Point)
 	var answering, unknown []*apiv1.Node
 	for i, n := range s.Map.Nodes {
 		switch {

@@ -57,7 +57,7 @@ func FindSource(ctx context.Context, r Restore) (_ *Source, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("nothing was restored or changed: %w", err)
 	}
-	source.oldNodes = r.OldNodes
+	source.oldNodes, source.withoutClaim = r.OldNodes, r.WithoutClaim
 	return source, nil
 }
 
@@ -105,7 +105,7 @@ func choose(places []*candidate, older bool) (*Source, error) {
 		return nil, places[0].failure
 	}
 	s := best.source
-	s.Location = best.location
+	s.Location, s.NotClaimed = best.location, map[string]error{}
 	for _, c := range places {
 		if c.newest != nil && c.generation <= s.Map.Generation && s.Keys.Of(c.newest.Map.ClusterId) == nil {
 			return nil, fmt.Errorf("%s and %s are the archives of different clusters", c.location, best.location)
@@ -116,7 +116,9 @@ func choose(places []*candidate, older bool) (*Source, error) {
 			}
 			s.PassedOver = true
 		}
-		if c != best && c.generation != 0 {
+		if c.generation == 0 {
+			s.NotClaimed[c.location] = c.failure
+		} else if c != best {
 			s.Others, s.nextGeneration = append(s.Others, c.location), max(s.nextGeneration, c.generation+1)
 		}
 		if s.MovedTo = cmp.Or(s.MovedTo, c.leftFor(places)); s.MovedTo != "" && !older {
@@ -142,22 +144,4 @@ func (c *candidate) leftFor(places []*candidate) string {
 		}
 	}
 	return ""
-}
-
-// claimOthers keeps an old node from starting again at whichever place its settings name.
-func (s *Source) claimOthers(ctx context.Context, plan *config.Plan, from *Origin) {
-	places := s.Others
-	if s.CopiedTo != "" {
-		places = append(slices.Clone(places), s.Location)
-	}
-	s.NotClaimed = map[string]error{}
-	for _, location := range places {
-		store, err := objectstore.Open(ctx, location)
-		if err == nil {
-			err = Claim(store, plan, from)
-		}
-		if err != nil {
-			s.NotClaimed[location] = err
-		}
-	}
 }

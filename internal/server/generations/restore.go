@@ -41,6 +41,8 @@ type Restore struct {
 	// Older lets it pass over restore points that are not whole, generations that have none, and places that
 	// were not given.
 	Older bool
+	// WithoutClaim is the operator's word that no old node can use the lost cluster's own archive again.
+	WithoutClaim bool
 }
 
 // Source is what an archive offers a new generation. All of its batches have been read.
@@ -70,6 +72,7 @@ type Source struct {
 	NotClaimed map[string]error
 
 	oldNodes       Silence
+	withoutClaim   bool
 	formerPlaces   []string
 	nextGeneration uint32
 }
@@ -336,7 +339,10 @@ func Begin(ctx context.Context, d config.Description, source *Source) (*config.P
 		if err != nil {
 			return nil, nil, err
 		}
-		if err := source.checkOldNodes(ctx); err != nil {
+		if err = source.checkOldNodes(ctx); err == nil {
+			err = source.checkOwnPlace()
+		}
+		if err != nil {
 			return nil, nil, fmt.Errorf("nothing was restored or changed: %w", err)
 		}
 	}
@@ -347,6 +353,9 @@ func Begin(ctx context.Context, d config.Description, source *Source) (*config.P
 		store, err := objectstore.Open(ctx, d.Archive.Location)
 		if err == nil && source != nil && source.CopiedTo != "" {
 			err = copyArchive(ctx, source.Location, store)
+		}
+		if err == nil && source != nil {
+			err = source.claimOwnPlace(ctx, plan, from)
 		}
 		if err == nil {
 			err = Claim(store, plan, from)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -31,6 +32,8 @@ func SetArchive(ctx context.Context, plan *config.Plan, dir string, setting *con
 		err = Claim(store, plan, nil)
 	case empty && acceptLoss:
 		err = f.reclaim(plan)
+	case newest < f.generation && acceptLoss:
+		err = f.reclaimAfter(ctx, folder{store, newest}, plan)
 	default:
 		err = f.requireHistory(plan)
 	}
@@ -65,6 +68,24 @@ func (f folder) requireHistory(plan *config.Plan) error {
 	}
 	if _, err := f.points().Find(plan.Trust(), true, func(*archive.Point) error { return nil }); err != nil {
 		return fmt.Errorf("the archive there does not show that it is this cluster's: %w", err)
+	}
+	return f.reclaim(plan)
+}
+
+// reclaimAfter takes a backup from before the cluster was restored. If that restore was a rehearsal, the place may
+// instead be the archive of a cluster that runs, which the claim would stop.
+func (f folder) reclaimAfter(ctx context.Context, earlier folder, plan *config.Plan) error {
+	p, err := earlier.newestPoint()
+	if err != nil {
+		return fmt.Errorf("the archive cannot be read: %w", err)
+	}
+	if p == nil || plan.Trust().Of(p.Map.ClusterId) == nil {
+		return errors.New("that place has no restore point of this cluster, or of one that it was restored from; " +
+			"give a backup of this cluster's archive, or an empty place")
+	}
+	if slices.Contains(askNodes(ctx, p), running) {
+		return fmt.Errorf("that place has the history of the cluster %s, which still runs and would stop; "+
+			"give an empty place", p.Map.ClusterId)
 	}
 	return f.reclaim(plan)
 }

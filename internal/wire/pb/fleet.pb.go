@@ -32,6 +32,7 @@ type ChangeServiceSuspensions struct {
 	//
 	//	*ChangeServiceSuspensions_Suspend
 	//	*ChangeServiceSuspensions_Resume
+	//	*ChangeServiceSuspensions_ConfirmAllLost
 	Change        isChangeServiceSuspensions_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -99,6 +100,15 @@ func (x *ChangeServiceSuspensions) GetResume() *apiv1.ResumeServicesRequest {
 	return nil
 }
 
+func (x *ChangeServiceSuspensions) GetConfirmAllLost() string {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeServiceSuspensions_ConfirmAllLost); ok {
+			return x.ConfirmAllLost
+		}
+	}
+	return ""
+}
+
 type isChangeServiceSuspensions_Change interface {
 	isChangeServiceSuspensions_Change()
 }
@@ -111,16 +121,25 @@ type ChangeServiceSuspensions_Resume struct {
 	Resume *apiv1.ResumeServicesRequest `protobuf:"bytes,3,opt,name=resume,proto3,oneof"`
 }
 
+type ChangeServiceSuspensions_ConfirmAllLost struct {
+	// From version 7: the note with which a person says that all of a lost cluster's calls have ended.
+	ConfirmAllLost string `protobuf:"bytes,4,opt,name=confirm_all_lost,json=confirmAllLost,proto3,oneof"`
+}
+
 func (*ChangeServiceSuspensions_Suspend) isChangeServiceSuspensions_Change() {}
 
 func (*ChangeServiceSuspensions_Resume) isChangeServiceSuspensions_Change() {}
+
+func (*ChangeServiceSuspensions_ConfirmAllLost) isChangeServiceSuspensions_Change() {}
 
 type ServiceSuspensionsRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.
 	Standing []*apiv1.ServiceSuspension `protobuf:"bytes,1,rep,name=standing,proto3" json:"standing,omitempty"`
 	// The digests of the latest changes, oldest first.
-	Done          [][]byte `protobuf:"bytes,2,rep,name=done,proto3" json:"done,omitempty"`
+	Done [][]byte `protobuf:"bytes,2,rep,name=done,proto3" json:"done,omitempty"`
+	// From version 7: a person has said that all of the lost cluster's calls have ended, at whatever service.
+	AllLostEnded  bool `protobuf:"varint,3,opt,name=all_lost_ended,json=allLostEnded,proto3" json:"all_lost_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +186,13 @@ func (x *ServiceSuspensionsRecord) GetDone() [][]byte {
 		return x.Done
 	}
 	return nil
+}
+
+func (x *ServiceSuspensionsRecord) GetAllLostEnded() bool {
+	if x != nil {
+		return x.AllLostEnded
+	}
+	return false
 }
 
 // What one step of SuspendedServices means for one service. It is also an entry of a partition's log.
@@ -464,15 +490,17 @@ var File_rootfence_internal_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"!rootfence/internal/v1/fleet.proto\x12\x15rootfence.internal.v1\x1a\x18rootfence/v1/fleet.proto\"\xbb\x01\n" +
+	"!rootfence/internal/v1/fleet.proto\x12\x15rootfence.internal.v1\x1a\x18rootfence/v1/fleet.proto\"\xe7\x01\n" +
 	"\x18ChangeServiceSuspensions\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12@\n" +
 	"\asuspend\x18\x02 \x01(\v2$.rootfence.v1.SuspendServicesRequestH\x00R\asuspend\x12=\n" +
-	"\x06resume\x18\x03 \x01(\v2#.rootfence.v1.ResumeServicesRequestH\x00R\x06resumeB\b\n" +
-	"\x06change\"k\n" +
+	"\x06resume\x18\x03 \x01(\v2#.rootfence.v1.ResumeServicesRequestH\x00R\x06resume\x12*\n" +
+	"\x10confirm_all_lost\x18\x04 \x01(\tH\x00R\x0econfirmAllLostB\b\n" +
+	"\x06change\"\x91\x01\n" +
 	"\x18ServiceSuspensionsRecord\x12;\n" +
 	"\bstanding\x18\x01 \x03(\v2\x1f.rootfence.v1.ServiceSuspensionR\bstanding\x12\x12\n" +
-	"\x04done\x18\x02 \x03(\fR\x04done\"?\n" +
+	"\x04done\x18\x02 \x03(\fR\x04done\x12$\n" +
+	"\x0eall_lost_ended\x18\x03 \x01(\bR\fallLostEnded\"?\n" +
 	"\vServiceStep\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\"c\n" +
@@ -543,6 +571,7 @@ func file_rootfence_internal_v1_fleet_proto_init() {
 	file_rootfence_internal_v1_fleet_proto_msgTypes[0].OneofWrappers = []any{
 		(*ChangeServiceSuspensions_Suspend)(nil),
 		(*ChangeServiceSuspensions_Resume)(nil),
+		(*ChangeServiceSuspensions_ConfirmAllLost)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

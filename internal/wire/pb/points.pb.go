@@ -114,7 +114,9 @@ type RestorePoint struct {
 	// From version 6, the oldest first. Of their certificate authorities, it says only whether they have any.
 	Trusts []*apiv1.Trust `protobuf:"bytes,175,rep,name=trusts,proto3" json:"trusts,omitempty"`
 	// From version 6.
-	Suspensions   []*apiv1.ServiceSuspension `protobuf:"bytes,500,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
+	Suspensions []*apiv1.ServiceSuspension `protobuf:"bytes,500,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
+	// From version 7: the place to which it was written. In a backup, that tells where the nodes look for a claim.
+	Location      string `protobuf:"bytes,501,opt,name=location,proto3" json:"location,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +261,13 @@ func (x *RestorePoint) GetSuspensions() []*apiv1.ServiceSuspension {
 		return x.Suspensions
 	}
 	return nil
+}
+
+func (x *RestorePoint) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
 }
 
 // A new key of the authority, signed by the one before it.
@@ -718,7 +727,7 @@ const file_rootfence_internal_v1_points_proto_rawDesc = "" +
 	"\vSignedPoint\x12\x14\n" +
 	"\x05point\x18\x01 \x01(\fR\x05point\x12\x15\n" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xcb\x06\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xe8\x06\n" +
 	"\fRestorePoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12*\n" +
@@ -737,7 +746,8 @@ const file_rootfence_internal_v1_points_proto_rawDesc = "" +
 	"\x0econtrol_events\x18) \x03(\v2\x1f.rootfence.internal.v1.LocationR\rcontrolEvents\x12R\n" +
 	"\x10upstream_secrets\x18\xa5\x01 \x03(\v2&.rootfence.internal.v1.UpstreamSecretsR\x0fupstreamSecrets\x12,\n" +
 	"\x06trusts\x18\xaf\x01 \x03(\v2\x13.rootfence.v1.TrustR\x06trusts\x12B\n" +
-	"\vsuspensions\x18\xf4\x03 \x03(\v2\x1f.rootfence.v1.ServiceSuspensionR\vsuspensions\"|\n" +
+	"\vsuspensions\x18\xf4\x03 \x03(\v2\x1f.rootfence.v1.ServiceSuspensionR\vsuspensions\x12\x1b\n" +
+	"\blocation\x18\xf5\x03 \x01(\tR\blocation\"|\n" +
 	"\tKeyChange\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x1d\n" +
 	"\n" +

@@ -58,8 +58,10 @@ func Name[Epoch interface {
 // ByRestore is who cut an epoch that was live when its cluster was lost.
 const ByRestore = "restore"
 
-// Unattended reports that the epoch finished or expired.
-func Unattended(r *apiv1.Revocation) bool { return IsUnattended(r.GetRevokedBy()) }
+// Unattended reports that the epoch finished, expired or was ended by a restore.
+func Unattended(r *apiv1.Revocation) bool {
+	return IsUnattended(r.GetRevokedBy()) || r.GetIncomplete() && r.GetRevokedBy() == ByRestore
+}
 
 // IsUnattended reports that a cut's actor is no key.
 func IsUnattended(actor string) bool { return actor == ByItself || actor == ByExpiry }

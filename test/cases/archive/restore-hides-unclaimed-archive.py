@@ -16,7 +16,7 @@ def main(folder):
     shutil.copytree(own, backup)
     if not CONTROL:
         os.rename(own, own + "-away")
-    places = ["--restore-from", backup, "--also-from", own, "--older-point"]
+    places = ["--restore-from", backup, "--also-from", own, "--older-point", "--without-claim"]
     new = Planned(folder + "/new", SERVICES, *places, "--trust", old.trust, "--old-nodes-stopped")
     print(new.said.split("\n\n")[0])
     if not CONTROL:

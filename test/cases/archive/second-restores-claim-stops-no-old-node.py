@@ -22,7 +22,7 @@ def main(folder):
     if not CONTROL:
         with open(old.dir + ".json") as f, open(folder + "/first.json", "w") as out:
             json.dump({**json.load(f), "archive": {"location": backup}}, out)
-        code, _, err = cli("init", folder + "/first.json", "--out", folder + "/first", "--restore-from", backup, *word)
+        code, _, err = cli("init", folder + "/first.json", "--out", folder + "/first", "--restore-from", backup, *word, "--without-claim")
         if code:
             raise Broken("the first restore: " + err)
     places = ["--restore-from", own, "--also-from", backup]

@@ -49,7 +49,7 @@ func (store *server) restoresThroughABadBalancer(t *testing.T) {
 	}
 	s.Must(errors.Join(s.Cluster.Crashes(), s.Cluster.Stop()))
 
-	next := fleet.Start(t, local.Spec{RestoreFrom: store.behindABadBalancer(t, location)})
+	next := fleet.Start(t, local.Spec{RestoreFrom: store.behindABadBalancer(t, location), RestoreWithoutClaim: true})
 	keys, began := map[string]bool{}, time.Now()
 	for row, err := range next.Client.Acceptances(next.Ctx, fleet.First("live")) {
 		next.Must(err)
