@@ -23,7 +23,7 @@ So a node of one copy connected to a node of the other, and each took the other 
 
 **Fix.** A fixture never runs on its release's ports (`TestAFixtureNeverRunsAtItsReleasesPorts`). A refusal's message is now printed too, which says what a revoke waits for.
 
-**What stays.** Certificates tell clusters apart, and nothing tells two copies of one apart. A copy that is started with `movedPeers` while the original runs can reach the original.
+**What stays.** An offline move now [gives a copy an id of its own](bugs/operating/copy-acknowledges-originals-revoke.md). A copy whose `movedPeers` were written by hand, as the fixtures' are, can still reach the original.
 Dropping the second address would bring back the bug that it fixed, and would not help a copy whose map was never changed.
 
 **The same kind elsewhere.** The known issues' scripts run side by side. They drew ranges of ports at random, and nothing kept a range while its nodes were down.

@@ -1391,7 +1391,9 @@ type NodeStatus struct {
 	// Its limit on open files. An earlier release gives none.
 	OpenFilesLimit uint64 `protobuf:"varint,43,opt,name=open_files_limit,json=openFilesLimit,proto3" json:"open_files_limit,omitempty"`
 	// Those of the keys that it started with. A release before cluster version 6 gives none.
-	Fingerprints  *KeyFingerprints `protobuf:"bytes,210,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	Fingerprints *KeyFingerprints `protobuf:"bytes,210,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	// The archive's location in the node's settings. Nodes before release 0.7.0 do not say.
+	Archive       string `protobuf:"bytes,711,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1613,6 +1615,13 @@ func (x *NodeStatus) GetFingerprints() *KeyFingerprints {
 		return x.Fingerprints
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetArchive() string {
+	if x != nil {
+		return x.Archive
+	}
+	return ""
 }
 
 type ReplicaStatus struct {
@@ -4307,7 +4316,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xf3\b\n" +
+	"\x14GetNodeStatusRequest\"\x8e\t\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06caller\x18\x1e \x01(\tR\x06caller\x12*\n" +
@@ -4337,7 +4346,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x0edisk_days_left\x188 \x01(\x01H\x00R\fdiskDaysLeft\x88\x01\x01\x12[\n" +
 	"\x11unfenced_requests\x18x \x03(\v2..rootfence.v1.NodeStatus.UnfencedRequestsEntryR\x10unfencedRequests\x12(\n" +
 	"\x10open_files_limit\x18+ \x01(\x04R\x0eopenFilesLimit\x12B\n" +
-	"\ffingerprints\x18\xd2\x01 \x01(\v2\x1d.rootfence.v1.KeyFingerprintsR\ffingerprints\x1aC\n" +
+	"\ffingerprints\x18\xd2\x01 \x01(\v2\x1d.rootfence.v1.KeyFingerprintsR\ffingerprints\x12\x19\n" +
+	"\aarchive\x18\xc7\x05 \x01(\tR\aarchive\x1aC\n" +
 	"\x15UnfencedRequestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x11\n" +

@@ -67,6 +67,9 @@ If the store has lost generation.json, give the same location: the file is writt
 			if stays {
 				check = (*config.Plan).CheckRevision // It leaves no service behind at another place.
 			}
+			if !acceptLoss {
+				check = planCheck(check).andArchive(setting.Location)
+			}
 			if err := checkPlanIfUp(command.Context(), command.ErrOrStderr(), check, plan, dir); err != nil {
 				return errors.Join(err, done())
 			}

@@ -34,6 +34,13 @@ func (check planCheck) resume(plan *config.Plan, dir string, health *apiv1.Healt
 	return check(plan, dir, health)
 }
 
+// andArchive extends the check for a command that writes the archive's place into a node's files.
+func (check planCheck) andArchive(next ...string) planCheck {
+	return func(plan *config.Plan, dir string, health *apiv1.Health) error {
+		return cmp.Or(check(plan, dir, health), plan.CheckArchive(dir, health, next...))
+	}
+}
+
 // editKeys is editPlan for a command that may change the keys, which it registers before it saves them.
 func (f *clusterFlags) editKeys(ctx context.Context, check planCheck, edit func(*keyEdit) error) error {
 	e := &keyEdit{cluster: f}

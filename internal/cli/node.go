@@ -49,7 +49,7 @@ yourself, use "rootfence node replace" or "rootfence node move".`,
 		Example: "  rootfence node add sink-3 --like sink-0 --host 10.0.0.7 --zone east",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			check := (*config.Plan).CheckRevision
+			check := planCheck((*config.Plan).CheckRevision).andArchive()
 			return cluster.editPlan(command.Context(), check, func(plan *config.Plan, dir string) error {
 				node, err := plan.AddLike(dir, args[0], like, site)
 				if err != nil {

@@ -99,6 +99,7 @@ func (s *lostSite) lose() {
 
 func (s *lostSite) restore(trust string) {
 	s.spec = local.Spec{Dir: s.d.TempDir(), RestoreFrom: s.archive, RestoreTrust: trust, RestoreStopped: true}
+	s.spec.RestoreWithoutClaim = filepath.Base(s.archive) == "backup" || filepath.Ext(s.archive) == ".away"
 	s.Fleet = fleet.Start(s.d.T, s.spec)
 }
 
@@ -158,7 +159,7 @@ const (
 	paymentsOnly = `{"name": "payments", "handler": "payments"}`
 	initStopped  = "init next.json --old-nodes-stopped "
 	initNext     = initStopped + "--restore-from archive --trust trust.json --out "
-	initFromCopy = initStopped + "--restore-from copy --trust trust.json --out next"
+	initFromCopy = initStopped + "--restore-from copy --without-claim --trust trust.json --out next"
 )
 
 func payments() local.Spec { return local.Spec{Colocate: true, Services: fleet.StandIns("payments")} }
@@ -382,8 +383,8 @@ func TestARestoreNeedsAWholePointOfTheRightKeysAndOnlyOneWins(t *testing.T) {
 	s.exits(1, initNext+"next", "is not whole", "--older-point")
 	s.exits(1, initStopped+"--out next --trust trust.json", "add --restore-from")
 	s.Must(os.CopyFS(filepath.Join(s.d.dir, "copy"), os.DirFS(s.archive)))
-	s.exits(0, initStopped+"--restore-from copy --without-trust --older-point --out older", "was left out",
-		base64.StdEncoding.EncodeToString(must.Get(certificate.ReadTrust(s.trust)).Keys[0].PublicKey))
+	s.exits(0, initStopped+"--restore-from copy --without-claim --without-trust --older-point --out older",
+		"was left out", base64.StdEncoding.EncodeToString(must.Get(certificate.ReadTrust(s.trust)).Keys[0].PublicKey))
 	s.Must(os.WriteFile(newest, sound, 0o600))
 
 	var winners atomic.Int32

@@ -35,7 +35,7 @@ func TestARestoreSaysWhetherItTookTheArchiveOver(t *testing.T) {
 	}
 	restore(1, "refused --old-nodes-stopped", "archive", "from which the cluster has moved")
 	restore(0, "rehearsal --rehearse", "copy", "moved was NOT taken over")
-	restore(0, "next --old-nodes-stopped", "moved/", "moved was taken over")
+	restore(0, "next --old-nodes-stopped --without-claim", "moved/", "moved was taken over")
 }
 
 func TestARestoreDuringAMoveStopsTheNodesThatHaveMoved(t *testing.T) {
@@ -171,9 +171,10 @@ func TestARestoreFromABackupNeedsTheClustersOwnArchive(t *testing.T) {
 	s.awaitPoint()
 	s.Must(s.Cluster.Stop())
 	s.Must(os.CopyFS(filepath.Join(s.d.dir, "copy"), os.DirFS(s.archive)))
-	s.exits(1, initFromCopy, "nothing was restored or changed", s.archive, "--also-from")
+	const fromBackup = initStopped + "--restore-from copy --trust trust.json --out next"
+	s.exits(1, fromBackup, "nothing was restored or changed", s.archive, "--also-from")
 	s.Must(os.Rename(s.archive, s.archive+".away"))
-	const withUnmounted = initFromCopy + " --also-from archive --older-point"
+	const withUnmounted = fromBackup + " --also-from archive --older-point"
 	s.exits(1, withUnmounted, "nothing was restored or changed", "--without-claim")
 	s.exits(0, withUnmounted+" --without-claim", s.archive+" was NOT taken over")
 }

@@ -161,7 +161,8 @@ func TestAClaimThatIsLostOrDamagedIsJudgedByTheRestorePoints(t *testing.T) {
 		s.copyArchive(name)
 		s.exits(3, "archive check "+name+" --trust trust.json", "generation.json", "archive set")
 		s.Each(s.Cluster.Pause, s.Nodes("authority")...)
-		s.exits(0, initStopped+"--trust trust.json --older-point --restore-from "+name+" --out from-"+name)
+		s.exits(0, initStopped+"--trust trust.json --older-point --without-claim --restore-from "+name+
+			" --out from-"+name)
 		s.Each(s.Cluster.Resume, s.Nodes("authority")...)
 		s.exits(1, "archive set "+name+" --dir "+s.spec.Dir, "has been restored as generation 2")
 		s.exits(0, "archive set archive --dir "+s.spec.Dir)

@@ -54,7 +54,8 @@ Whether a service is external cannot be changed.`,
 			if err := errors.Join(err, checkWayOfCommitting(command, service)); err != nil {
 				return err
 			}
-			return cluster.editKeys(command.Context(), (*config.Plan).CheckCurrent, func(e *keyEdit) error {
+			check := planCheck((*config.Plan).CheckCurrent).andArchive()
+			return cluster.editKeys(command.Context(), check, func(e *keyEdit) error {
 				if shared {
 					return addSharedService(command, e, output, service, entry)
 				}

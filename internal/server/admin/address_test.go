@@ -160,3 +160,13 @@ func TestAWrongAddressCannotStopAService(t *testing.T) {
 	r.refused(fmt.Sprint("node set-address tickets-1 --port ", port(1)), "no answer from tickets-0")
 	r.commit(token, "second")
 }
+
+func TestAMovedCopysCommandsLeaveTheOriginalAlone(t *testing.T) {
+	r := newRig(t, colocated(tickets))
+	token := r.carrier("r", "tickets")
+	// Only one node is moved, so the copy's cluster file still names the original's others.
+	_, inCopy := r.copyDirectory()
+	r.run("node set-address authority-0 --offline" + r.portFlag() + inCopy)
+	r.refused("revoke r --reason drill --yes"+inCopy, "did not answer")
+	r.commit(token, "real")
+}

@@ -42,7 +42,7 @@ func (s *Server) AddService(ctx context.Context, request *apiv1.AddServiceReques
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_AddService{AddService: request}}
 	return s.changeMap(ctx, change, func(c *cluster) error {
 		if request.Beside != "" {
-			return c.checkNeighbors(s.config.Cache.Map(), request)
+			return c.checkNeighbors(s.config.Cache.Map(), s.config.Cache.State().Fingerprints, request)
 		}
 		return c.checkHosts(request)
 	})

@@ -251,3 +251,11 @@ func membersLike(planned *topology.Map, old *apiv1.Group) (members []uint64) {
 	}
 	return members
 }
+
+// Place returns the location, or "" if there is no archive.
+func (a *Archive) Place() string {
+	if a == nil {
+		return ""
+	}
+	return a.Location
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/server/objectstore"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -43,6 +44,24 @@ func (p *Plan) CheckRevision(dir string, health *apiv1.Health) error {
 	}
 	if purpose := control.Disagreement(p.Secrets.Fingerprints(), health.Fingerprints); purpose != "" {
 		return fmt.Errorf("the cluster has other keys for %s than %s has; %s", purpose, dir, otherCopyAdvice)
+	}
+	return nil
+}
+
+// CheckArchive refuses a plan from before the nodes were given their archive, unless it is about to get that place.
+// A node with its files would put the only copy of its history where no other node and no check looks.
+func (p *Plan) CheckArchive(dir string, health *apiv1.Health, next ...string) error {
+	known := slices.Clone(next)
+	if a := p.Description.Archive; a != nil {
+		known = append(known, a.Location, a.MovedFrom)
+	}
+	for _, n := range health.Nodes {
+		place := n.Status.GetArchive()
+		isKnown := func(location string) bool { return location != "" && objectstore.Same(location, place) }
+		if place != "" && !slices.ContainsFunc(known, isKnown) {
+			return fmt.Errorf("%s has its archive at %s, of which %s does not know; use the directory in which "+
+				"`rootfence archive set` was last run, or run it here with that place", n.Node.Name, place, dir)
+		}
 	}
 	return nil
 }

@@ -165,3 +165,15 @@ func TestKeysFollowOnlyThoseThatTheyHaveOrReplace(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanFromBeforeTheArchiveMovedIsRefused(t *testing.T) {
+	dir, plan := written(t, sharing(3, 0))
+	node := &apiv1.NodeHealth{Node: plan.Map.Nodes[0], Status: &apiv1.NodeStatus{Archive: "/second"}}
+	health := &apiv1.Health{Nodes: []*apiv1.NodeHealth{node}}
+	wantError(t, plan.CheckArchive(dir, health), "/second")
+	plan.Description.Archive = &config.Archive{Location: "/first"}
+	wantError(t, plan.CheckArchive(dir, health), "/second")
+	must.Do(t, plan.CheckArchive(dir, health, "/second/"))
+	plan.Description.Archive = &config.Archive{Location: "/third", MovedFrom: "/second"}
+	must.Do(t, plan.CheckArchive(dir, health))
+}

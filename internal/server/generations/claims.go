@@ -23,7 +23,7 @@ func (s *Source) ownPlace() string {
 	if s.Rehearsal || s.withoutClaim {
 		return ""
 	}
-	return s.RestorePoint.GetLocation()
+	return s.Point.Location
 }
 
 // checkOwnPlace refuses a restore from a backup that would leave the old nodes free to start. It does not open a

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ type loadedServices struct {
 	open map[string]replica.Open
 	// failure says why a service that the settings list is not among them.
 	failure error
+	// keys are those of the last service that was added, or nil. Only the goroutine that loads services uses them.
+	keys *config.Keys
 }
 
 func (l *loadedServices) add(open replica.Open, names ...string) {
@@ -155,7 +158,9 @@ func (n *node) loadAddedServices() (added []string, err error) {
 	// The service may enter the map as soon as every node has reported it, so that comes last.
 	if added != nil {
 		n.loaded.add(n.openWith(c), added...)
-		n.admin.SetServices(n.loaded.names(), n.partitionable())
+		n.loaded.keys = c.Keys
+		noteKeys(c, n.log)
+		n.admin.SetServices(n.loaded.names(), n.partitionable(), c.Keys.Fingerprints())
 	}
 	return added, err
 }
@@ -169,6 +174,8 @@ func (n *node) reloadFiles() (*config.Node, error) {
 		return nil, fmt.Errorf("the files in %s are now another node's; put its own back", c.Dir)
 	case c.Keys.Revision != n.config.Keys.Revision:
 		return nil, errors.New("its keys.json has another revision of the secrets than it runs with; restart it")
+	case !c.Keys.Follows(cmp.Or(n.loaded.keys, n.config.Keys)):
+		return nil, errors.New("its keys.json lacks keys that it runs with; restart it")
 	}
 	return c, checkKeys(c, n.cache.State(), n.log)
 }

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A restored cluster loses its archive, and the newest backup is from before the restore. `archive set --accept-loss` must
 take that backup, which has the old certificates. With --control the backup is from after the restore."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The archive is moved. `service add` then runs in a backup of the operator's directory from before the move. It must be
 refused, or its nodes must use the new place. The old place is deleted once `archive check` finds the new one sound.
 With --control the backup is from after the move."""

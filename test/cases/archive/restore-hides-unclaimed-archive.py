@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A restore from a backup names the cluster's own archive with --also-from, as the manual says, but that is not mounted.
 The restore must say that it was not taken over, or else the old nodes must stop. With --control it is mounted."""
 

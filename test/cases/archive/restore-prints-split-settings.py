@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A proxy has the final job status "sent, delivered". The commands that a restore prints must set the same, and must not make
 "sent" final by itself. With --control the status has no comma."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A service's signing key has leaked. The operator first takes it out of trust.json, and then rotates. The file that they are
 told to give to verifiers must not have that key again, unless a step is refused. With --control they take it out after `use`."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An operator restores from a backup, sees that the cluster's own archive was left out, and restores again with both
 places. The old nodes must then stop when they are started again. With --control the first restore is left out."""
 
@@ -22,7 +22,16 @@ def main(folder):
     if not CONTROL:
         with open(old.dir + ".json") as f, open(folder + "/first.json", "w") as out:
             json.dump({**json.load(f), "archive": {"location": backup}}, out)
-        code, _, err = cli("init", folder + "/first.json", "--out", folder + "/first", "--restore-from", backup, *word, "--without-claim")
+        code, _, err = cli(
+            "init",
+            folder + "/first.json",
+            "--out",
+            folder + "/first",
+            "--restore-from",
+            backup,
+            *word,
+            "--without-claim",
+        )
         if code:
             raise Broken("the first restore: " + err)
     places = ["--restore-from", own, "--also-from", backup]

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A root has a call open when its cluster is lost. In the restored cluster, one command revokes it and a new root, and
 ends as forced. The bundle of that period must not be whole and quiescent without it. With --control the root is not ended by a
 restore: its permit is abandoned, and it finishes."""

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A backup of a cluster's files is tested beside the original, on ports of its own from `node set-address --offline`. The
 operator then takes the next step of that command's help, with the copy's cluster file. Later a root is revoked with the
 original's cluster file. If that is acknowledged, the original's sinks must refuse the root.

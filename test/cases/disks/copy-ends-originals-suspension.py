@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A backup is tested beside the original, on ports of its own, and every call of the test goes straight to those ports.
 The original suspends a service. The test stops the copy's sinks, and tries a suspension and a resume in the copy.
 Nothing may commit at the original's service. --control leaves the copy's sinks running."""

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A backup of a cluster's files is tested beside the original, on ports of its own from `node set-address --offline`.
 A drill revokes a root with the copy's cluster file, which names only the copy's ports. The original's root must stay live.
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Every node has stopped, and the cluster is restored from a backup of its archive. The restored cluster certifies a root
 as ended. Then the old machines boot, and start their nodes. These must not commit under that root.
 

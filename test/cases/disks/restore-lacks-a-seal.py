@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A long-lived root's jobs end and are sealed all the time, and the cluster is then lost.
 After the restore, every carrier must be placed: `certificate --seals` and `verify --seals` must not exit 1.
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """After a backup, a leaked key is revoked and a service is suspended. The backup is then tested beside the original, on ports
 of its own, and every call of the test goes straight to those ports. At the end its nodes are stopped, one after another.
 The original must still be healthy, refuse the key, and keep the suspension.

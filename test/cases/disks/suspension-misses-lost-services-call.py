@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A service is added after the archive's last backup, a call is admitted there, and the cluster is lost with its store. The
 service is added again to the restored cluster. Its suspension must not succeed while that call may still land.
 

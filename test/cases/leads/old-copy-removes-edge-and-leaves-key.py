@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The cluster's directory is copied, and an edge is then removed and added again, which gives it a new key.
 `edge remove` is run in the old copy. --control runs it in the current directory.
 """

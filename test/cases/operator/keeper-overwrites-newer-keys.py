@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """`kubernetes keep` runs as the chart runs it, against a stand-in for the API server, and the nodes read their files
 from its Secrets. The directory's Secret is lost, and is put back from a backup that is one rotation old, as the
 keeper's message says to do. The Pods then restart. --control takes the backup after the rotation."""

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """`node set-address` runs in a copy of the directory from before `service add --shared`, and the node gets the two
 files that the command names. --control makes the copy after the service was added."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """`service add --shared` is interrupted when two of three sinks have their files. The operator goes back to the
 directory's backup, runs `rotate reclaim`, and adds the service again. --control interrupts before any sink has them."""
 

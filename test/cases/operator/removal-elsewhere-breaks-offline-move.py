@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node is removed with an operator's own copy of cluster.json, and an edge is then added in the cluster's directory.
 Later the authority's nodes move, and `set-address --offline` is used as its help says.
 --control removes the node with the directory's own cluster.json."""

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An edge is down while `node set-address` gives every node new ports. It then starts with its current edge.json.
 --control leaves the nodes where they are."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A restore copies the archive to a new bucket, whose connections break for 5 s midway. The restore must ride that out,
 or work when it is run again. With --control the bucket stays up."""
 
