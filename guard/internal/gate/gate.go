@@ -18,6 +18,7 @@ import (
 	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/base/openfiles"
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/inflight"
 	"github.com/rootfence/rootfence/internal/wire/limits"
@@ -55,7 +56,8 @@ type Gate struct {
 // New returns a gate that gives each effect so much time. With 0, the effect must bound its own.
 func New(g *guard.Guard, timeout time.Duration) *Gate {
 	return &Gate{
-		guard: g, timeout: timeout, places: inflight.New(maxInFlight), payloads: spool.Budget{Limit: maxPayloads},
+		guard: g, timeout: timeout, payloads: spool.Budget{Limit: maxPayloads},
+		places: inflight.WithFiles(maxInFlight, openfiles.ForCalls()),
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/openfiles"
 	"github.com/rootfence/rootfence/internal/base/share"
 )
 
@@ -28,15 +29,17 @@ type Room struct {
 	Memory, Disk Budget
 	// FreeDisk returns how many bytes are free where the files are made.
 	FreeDisk func() int64
-	log      *slog.Logger
-	logging  rate.Sometimes
+	// Files counts the bodies that are on disk.
+	Files   *openfiles.Account
+	log     *slog.Logger
+	logging rate.Sometimes
 }
 
 // NewRoom returns a room with the usual limits. It logs a Problem at once, since small bodies would hide that.
 func NewRoom(log *slog.Logger) *Room {
 	r := &Room{
 		Memory: Budget{Limit: sharedMemory}, Disk: Budget{Limit: sharedDisk},
-		log: log, logging: rate.Sometimes{Interval: time.Second},
+		Files: openfiles.ForCalls().NewAccount(), log: log, logging: rate.Sometimes{Interval: time.Second},
 		FreeDisk: func() int64 { return freeBytes(os.TempDir()) },
 	}
 	if err := r.Problem(); err != nil {

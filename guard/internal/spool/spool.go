@@ -108,6 +108,9 @@ func (s *Body) writeFile(p []byte, fileSize int64) (file *os.File, err error) {
 	}
 	file = s.file
 	if file == nil {
+		if !s.room.Files.Take() {
+			return nil, ErrNoRoom
+		}
 		file, err = namelessFile()
 	}
 	if err == nil {
@@ -116,6 +119,7 @@ func (s *Body) writeFile(p []byte, fileSize int64) (file *os.File, err error) {
 	if err != nil {
 		if file != s.file {
 			file.Close()
+			s.room.Files.GiveBack()
 		}
 		return nil, s.room.refuse("could not store a large body", err)
 	}
@@ -195,6 +199,7 @@ func (s *Body) IsWhole() bool {
 func (s *Body) Forget() {
 	if s.file != nil {
 		s.file.Close()
+		s.room.Files.GiveBack()
 	}
 	if s.room != nil {
 		s.room.Memory.GiveBack(s.memoryRoot, s.memoryTaken)

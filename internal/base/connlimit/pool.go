@@ -7,11 +7,14 @@ package connlimit
 
 import (
 	"container/list"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/rootfence/rootfence/internal/base/openfiles"
 )
 
 const (
@@ -36,14 +39,7 @@ type Limits struct {
 }
 
 // WithinOpenFiles lowers a number of connections to a quarter of the process's limit on open files.
-// Each may cause another, to an upstream, and the process needs files of its own.
-func WithinOpenFiles(connections int) int {
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
-		return connections
-	}
-	return int(min(uint64(connections), files.Cur/4))
-}
+func WithinOpenFiles(connections int) int { return min(connections, openfiles.Limit()/4) }
 
 // Caller is who has a connection. The zero value is nobody.
 type Caller struct {
@@ -87,6 +83,8 @@ type Pool struct {
 	mu                       sync.Mutex
 	anonymous, known         class
 	forConnections, forBytes evictions
+	// forFiles counts the connections that could not be accepted for lack of a file.
+	forFiles evictions
 }
 
 // evictions counts the connections that were closed for one cause.
@@ -142,6 +140,11 @@ type listener struct {
 
 func (l listener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		l.pool.mu.Lock()
+		l.pool.forFiles.record()
+		l.pool.mu.Unlock()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -253,6 +256,8 @@ type Usage struct {
 	ClosedForConnections, ClosedForBytes uint64
 	// ShortOfConnections and ShortOfBytes say that seven eighths are in use, or that room had to be made lately.
 	ShortOfConnections, ShortOfBytes bool
+	// OutOfFiles says that a connection could lately not be accepted for lack of a file.
+	OutOfFiles bool
 }
 
 // Usage returns the pool's state.
@@ -266,6 +271,7 @@ func (p *Pool) Usage() Usage {
 		ClosedForConnections: p.forConnections.count, ClosedForBytes: p.forBytes.count,
 		ShortOfConnections: p.forConnections.recent() || p.known.count+p.anonymous.count >= p.knownLimit(),
 		ShortOfBytes:       p.forBytes.recent() || p.known.nearlyFull() || p.anonymous.nearlyFull(),
+		OutOfFiles:         p.forFiles.recent(),
 	}
 }
 

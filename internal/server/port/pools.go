@@ -22,6 +22,10 @@ func (p Pools) Problems(process string) (problems []string) {
 				"%s is short of connections on its %s port: of %d, %d have shown a token or key and %d have not",
 				process, port, u.Limits.Connections, u.KnownConnections, u.AnonymousConnections))
 		}
+		if u.OutOfFiles {
+			problems = append(problems, fmt.Sprintf(
+				"%s cannot accept connections on its %s port; raise its limit on open files", process, port))
+		}
 		if u.ShortOfBytes {
 			problems = append(problems, fmt.Sprintf(
 				"%s is short of memory for calls on its %s port: callers with a token or key hold %d of %d MiB, "+
