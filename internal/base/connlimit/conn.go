@@ -153,6 +153,8 @@ type Hold struct {
 	// The connection's lock guards these.
 	bytes    int64
 	released bool
+	// excused bytes are kept and not counted, and excusable more will be. See ExpectReply.
+	excused, excusable int64
 }
 
 // Hold starts to count that many bytes.
@@ -176,7 +178,7 @@ func (c *Conn) HoldWork() *Hold {
 }
 
 // Add counts more bytes, or fewer. Past the pool's limit it closes a connection, which may be its own.
-func (h *Hold) Add(bytes int) { h.change(func() { h.bytes += int64(bytes) }) }
+func (h *Hold) Add(bytes int) { h.change(func() { h.bytes += h.counted(int64(bytes)) }) }
 
 // Set is Add for a new total.
 func (h *Hold) Set(bytes int) { h.change(func() { h.bytes = int64(bytes) }) }

@@ -225,3 +225,31 @@ func TestALightConnectionDoesNotWaitForThoseThatMakeRoom(t *testing.T) {
 	newcomer.Hold(101)
 	wantOpen(t, "the newcomers", []*Conn{newcomer}, 1)
 }
+
+func TestAReplyOfAnySizeFitsButNotAnyNumberOfThem(t *testing.T) {
+	const size = 50_000
+	p := newPool()
+	conns := add(p, 10, 1, Caller{Name: "operator", IsKey: true})
+	send := func(c *Conn) *Hold {
+		h := c.Hold(0)
+		h.ExpectReply(size)
+		for range size / 100 { // TLS writes it in records.
+			h.Add(100)
+		}
+		return h
+	}
+	h := send(conns[0])
+	wantOpen(t, "the readers", conns[:1], 1)
+	for _, step := range []struct{ sent, left int }{{size - 300, 250}, {300, 0}} {
+		if h.Add(-step.sent); p.Usage().KnownBytes != int64(step.left) {
+			t.Errorf("the rest counts as %d bytes, want %d", p.Usage().KnownBytes, step.left)
+		}
+	}
+	for _, c := range conns {
+		send(c)
+	}
+	wantOpen(t, "those that do not read", conns, 4)
+	anonymous := add(p, 1, 1, Caller{})
+	send(anonymous[0])
+	wantOpen(t, "the anonymous", anonymous, 0)
+}

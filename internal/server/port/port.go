@@ -191,7 +191,7 @@ func (c *writeDeadlineConn) Write(p []byte) (written int, err error) {
 		return c.Conn.Write(p)
 	}
 	if len(p) > ownBuffer {
-		defer limited.Hold(len(p)).Release()
+		defer limited.HoldReply(len(p)).Release()
 	}
 	for written < len(p) && err == nil {
 		if err = c.SetWriteDeadline(time.Now().Add(c.timeout)); err == nil {

@@ -154,7 +154,7 @@ func (f *frameCall) SendMsg(item any) error {
 	if err != nil {
 		return err
 	}
-	defer f.conn.limited.Hold(len(body)).Release()
+	defer f.conn.limited.HoldReply(len(body)).Release()
 	for f.conn.limited.AwaitSent(maxUnsent / 2); f.ctx.Err() == nil; {
 		if f.sendInWindow(body) {
 			return nil

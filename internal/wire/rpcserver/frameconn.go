@@ -225,6 +225,7 @@ func (c *frameConn) flush() {
 	if c.out.frames == nil {
 		return
 	}
+	c.limited.ExpectReply(len(c.out.bytes()) - c.out.openAt)
 	_, _ = c.conn.Write(c.out.bytes()) // The reader notices a broken connection.
 	c.out.empty()
 	if c.leaving != nil && c.open == 0 {

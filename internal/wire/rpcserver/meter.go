@@ -218,6 +218,7 @@ func (s *meteredStream) take(size int) {
 // queue records a reply of that size, which counts until it has been written.
 func (s *meteredStream) queue(size int) {
 	if s != nil {
+		s.hold.ExpectReply(size + messagePrefix)
 		s.hold.Add(size + messagePrefix)
 	}
 }
