@@ -6,6 +6,7 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -15,6 +16,10 @@ const (
 	itemsPerDelivery = 1024
 	// A fence need not wait for the calls before it, unless there are this many.
 	maxDeliveries = 3
+	// A node keeps deliveries in memory until it has applied them. The busy feeds of its partitions divide
+	// itemsPerNode equally, so that a silent partition holds up no other. A feed is busy with over fewItems to apply.
+	itemsPerNode = 4 * maxDeliveries * itemsPerDelivery
+	fewItems     = 16
 	// While at most fewLeaves are wanted, they come back with the confirmations of their fences.
 	// More are fetched by calls of their own, which no acknowledgement waits for.
 	fewLeaves      = 8
@@ -29,7 +34,7 @@ const (
 )
 
 // A delivery times out only at a partition that answers nothing, and still says that it leads.
-var deliveryOptions = replica.CallOptions{Urgent: true, Timeout: 10 * time.Second}
+var deliveryOptions = replica.CallOptions{Urgent: true, Timeout: limits.DeliveryTimeout}
 
 // links delivers the feeds, and passes on what the partitions answer.
 type links struct {
@@ -48,6 +53,8 @@ type link struct {
 	feed      *feed
 	// applied is how much of the feed the partition is known to have applied, and sent how much is on its way too.
 	applied, sent uint64
+	// size is the most items in its next delivery.
+	size int
 	// wanted has the leaves to ask for, and open those to ask for again at recheckAt.
 	wanted, open []wantedLeaf
 	recheckAt    replica.Instant
@@ -92,7 +99,7 @@ func (r *links) to(partition uint32) *link {
 	l := r.byPartition[partition]
 	if l == nil {
 		f := r.feeds.of(partition)
-		l = &link{partition: partition, feed: f, applied: f.offset, sent: f.offset}
+		l = &link{partition: partition, feed: f, applied: f.offset, sent: f.offset, size: itemsPerDelivery}
 		r.byPartition[partition], r.all = l, append(r.all, l)
 	}
 	return l
@@ -123,6 +130,7 @@ func (r *links) step(now replica.Instant) replica.Instant {
 			r.to(partition)
 		}
 	}
+	r.sizeDeliveries()
 	for _, l := range r.all {
 		if len(l.open) > 0 && now >= l.recheckAt {
 			l.wanted, l.open = append(l.wanted, l.open...), nil
@@ -147,11 +155,38 @@ func (r *links) step(now replica.Instant) replica.Instant {
 	return wake
 }
 
+func (l *link) isBusy() bool { return l.feed.length()-l.applied > fewItems }
+
+// sizeDeliveries gives each busy link its part of itemsPerNode, whichever of its partition's members leads.
+func (r *links) sizeDeliveries() {
+	members := func(l *link) []topology.NodeID {
+		if !l.isBusy() {
+			return nil
+		}
+		if g := r.leader.Map().Group(topology.GroupID(l.partition)); g != nil {
+			return g.Members
+		}
+		return nil
+	}
+	busy := map[topology.NodeID]int{}
+	for _, l := range r.all {
+		for _, node := range members(l) {
+			busy[node]++
+		}
+	}
+	for _, l := range r.all {
+		l.size = itemsPerDelivery
+		for _, node := range members(l) {
+			l.size = min(l.size, max(itemsPerNode/maxDeliveries/busy[node], fewItems))
+		}
+	}
+}
+
 func (r *links) deliveryDue(l *link) replica.Instant {
 	switch unsent := l.feed.length() - l.sent; {
 	case unsent == 0 || len(l.deliveries) >= maxDeliveries:
 		return replica.Never
-	case l.feed.urgent > l.sent || unsent >= itemsPerDelivery:
+	case l.feed.urgent > l.sent || unsent >= uint64(l.size):
 		return l.retryAt
 	case len(l.deliveries) > 0:
 		return replica.Never
@@ -192,7 +227,7 @@ func (v *revoke) lacksLeaf(partition uint32) bool {
 
 func (r *links) sendItems(l *link, now replica.Instant) {
 	items := l.feed.items[l.sent-l.feed.offset:]
-	items = slices.Clip(withFewStops(items[:min(len(items), itemsPerDelivery)]))
+	items = slices.Clip(withFewStops(items[:min(len(items), l.size)]))
 	request := &pb.Deliver{Shard: uint32(r.group.ID), Offset: l.sent, Items: items}
 	end := l.sent + uint64(len(items))
 	var wanted []wantedLeaf
