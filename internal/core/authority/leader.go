@@ -44,6 +44,7 @@ type role struct {
 	signaler   *signaler
 	sealer     *sealer
 	stopOrders *stopOrders
+	stopTurns  stopTurns
 	// reserveSpent is the weight of the stops since the last one that found enough room.
 	reserveSpent int
 }
@@ -57,6 +58,7 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 	r.clock = &shardClock{leader: leader, zero: leader.Now() - time.Duration(m.loggedClockMs())*time.Millisecond}
 	r.archivist = m.mover.Lead(m.config.Archive, m.group, leader, archivingLeader{r})
 	r.stopOrders = &stopOrders{loop: r.loop, records: m, passing: map[ident.Carrier]bool{}}
+	r.stopTurns = stopTurns{window: window{limit: maxStopsWeight}, waiting: map[ident.Root][]windowed{}}
 	r.wireLiveJobs()
 	r.wireRevokeJobs()
 	r.wireEvidenceJobs()

@@ -271,9 +271,29 @@ func describeStop(stop *pb.StopRecord) *apiv1.Stop {
 	}
 }
 
+// takeStop refuses a stop only under the birth root, since a revoke may be waiting for any other root's stop.
 func (r *role) takeStop(s *pb.StopCarrier, reply replica.Answer[*pb.StopState]) {
 	root, carrier := ident.Root(s.Root), ident.CarrierFromKey(s.Carrier)
+	record := r.peek(root)
+	switch {
+	case !isLive(record) || r.answerToStop(root, carrier) != "": // It makes no new stop, and so costs little.
+		r.decideStop(s, reply, func() {})
+	case root == carrier.Birth && r.stopTurns.isFull(root):
+		reply(nil, errTooManyStops)
+	default:
+		weight := 1 + r.manifests.Get(root, record).Len() + len(record.Adopted) + len(record.Stops)
+		r.stopTurns.admit(root, weight, func(leave func()) {
+			// A stop may be refused at once, and the next turn must not begin inside this one.
+			r.decideStop(s, reply, func() { r.after(0, leave) })
+		})
+	}
+}
+
+// decideStop calls decided once, when the stop has been made, found or refused.
+func (r *role) decideStop(s *pb.StopCarrier, reply replica.Answer[*pb.StopState], decided func()) {
+	root, carrier := ident.Root(s.Root), ident.CarrierFromKey(s.Carrier)
 	done := func(res result) {
+		decided()
 		if res.refusal != nil {
 			reply(nil, res.refusal)
 			return
@@ -304,10 +324,10 @@ func (r *role) takeStop(s *pb.StopCarrier, reply replica.Answer[*pb.StopState]) 
 	}
 	decide(r.loop, func() (result, bool) { return r.planStop(s) }, done, func() {
 		if err := r.checkVersion(topology.SixthVersion); err != nil {
-			reply(nil, err)
+			done(result{refusal: err})
 		} else if root == carrier.Birth && !r.takeRoomForStop(carrier) {
-			reply(nil, reason.Overloaded.Errorf("a disk or the memory of the authority is nearly full, "+
-				"and has room only for the revokes of whole roots; revoke the root, or make room"))
+			done(result{refusal: reason.Overloaded.Errorf("a disk or the memory of the authority is nearly full, " +
+				"and has room only for the revokes of whole roots; revoke the root, or make room")})
 		} else {
 			r.submitNow(&pb.ShardEntry{Command: &pb.ShardEntry_StopCarrier{StopCarrier: s}}, cutCost, done)
 		}

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -52,4 +53,33 @@ func TestStopsUseABoundedPartOfTheReserve(t *testing.T) {
 		}
 	}
 	t.Error("20 stops of a megabyte each were made from the reserve")
+}
+
+func TestTheStopsOfALargeRootTakeTurnsWithOtherRoots(t *testing.T) {
+	const stops = 60
+	g := newRig(t)
+	large, small, revoked := g.root(issuer, "large", 0), g.root(issuer, "small", 0), g.root(issuer, "revoked", 0)
+	names := make([]string, 5000)
+	for n := range names {
+		names[n] = fmt.Sprint(n)
+	}
+	g.child(itself(large), names...)
+	other, leader := g.child(itself(small), "agent"), g.shardOf(large).role.(*role)
+	made := func() int { return len(leader.peek(large).Stops) }
+	for n := range uint32(stops) {
+		carrier := ident.Carrier{Birth: large, Ordinal: n + 1}
+		leader.Request(stopRequest(large, carrier), func(_ proto.Message, err error) { g.want(err, "") })
+	}
+	answers := 0
+	for _, request := range []proto.Message{stopRequest(small, other), &pb.Cut{Roots: [][]byte{[]byte(revoked)}}} {
+		leader.Request(request, func(_ proto.Message, err error) {
+			if answers++; err != nil || made() > stops/2 {
+				t.Errorf("another root's %T got %v after %d of %d stops", request, err, made(), stops)
+			}
+		})
+	}
+	_, err := g.ask(large, &pb.GetGauges{})
+	if g.want(err, ""); made() != stops || answers != 2 {
+		t.Errorf("%d stops were made, and %d other requests answered", made(), answers)
+	}
 }
