@@ -50,12 +50,26 @@ func (c *Cache) Follow(ctx context.Context, caller replica.Caller, onMap func(*t
 		} else if suspect {
 			next.suspectSince = cmp.Or(old.suspectSince, time.Now())
 		}
+		logWait(old, next)
 		c.lease.Store(next)
 		close(old.replaced)
 		if next.failures > 1 {
 			slog.Debug("the control group did not answer", "error", err)
 			backoff.Wait(ctx, next.failures)
 		}
+	}
+}
+
+// logWait says why the node refuses every key, once a wait has lasted longer than with a sound store, and when it ends.
+func logWait(old, next *lease) {
+	lasts := func(l *lease) bool { return l.isSuspect() && l.asked.Sub(l.suspectSince) >= clearingWait }
+	switch {
+	case lasts(next) && !lasts(old):
+		slog.Warn("most members of the control group have restarted, and it waits for the archive to show that its " +
+			"disks are current. Until then no root acts and no API key is accepted; " +
+			"bring the archive's store back, or see `rootfence node vouch --help`")
+	case lasts(old) && !lasts(next):
+		slog.Info("the control group no longer waits for the archive")
 	}
 }
 

@@ -1,7 +1,10 @@
 package authorityapi
 
 import (
+	"sync/atomic"
+
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/server/kept"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -28,4 +31,46 @@ func eachChunk[T any](m *topology.Map, items []T, slotOf func(T) ident.Slot, siz
 		c.items, c.places = append(c.items, item), append(c.places, place)
 	}
 	return relay.LeastSettled(relay.Concurrently(len(chunks), func(i int) error { return do(*chunks[i]) }))
+}
+
+// chunksAtOnce is how many of one call's changes a shard gets at a time. With more, the last ones would use up their
+// retries behind the call's own first ones.
+const chunksAtOnce = 4
+
+// turns has a call's chunks wait for their shards. It is nil for a call so small that none need wait.
+type turns map[*topology.Group]*shardTurns
+
+type shardTurns struct {
+	places chan struct{}
+	// silence is the error of a chunk that the shard did not confirm.
+	silence atomic.Pointer[error]
+}
+
+func newTurns(m *topology.Map, roots int) turns {
+	if roots <= chunksAtOnce*rootsPerChunk {
+		return nil
+	}
+	t := turns{}
+	for _, shard := range m.Shards {
+		t[shard] = &shardTurns{places: make(chan struct{}, chunksAtOnce)}
+	}
+	return t
+}
+
+// take sends a chunk in its turn. Once the shard has failed to confirm one, the chunks that wait get that error.
+func (t turns) take(shard *topology.Group, send func() error) error {
+	if t == nil {
+		return send()
+	}
+	s := t[shard]
+	s.places <- struct{}{}
+	defer func() { <-s.places }()
+	if silence := s.silence.Load(); silence != nil {
+		return *silence
+	}
+	err := send()
+	if kept.MayPass(err) {
+		s.silence.Store(&err)
+	}
+	return err
 }

@@ -53,7 +53,10 @@ func (a *Server) hearsEach(l listener) bool {
 // revoke takes a nil listener too.
 func (a *Server) revoke(ctx context.Context, r *apiv1.RevokeRequest, tell listener) (*apiv1.RevokeResponse, error) {
 	actor, err := a.authorize(ctx, access.Revoker, access.LimitedRevoker)
-	if err := cmp.Or(err, checkRevoke(r)); err != nil {
+	if err != nil {
+		return nil, a.keepInDoubt(ctx, r, err)
+	}
+	if err := checkRevoke(r); err != nil {
 		return nil, err
 	}
 	until := time.Now().Add(waitOf(ctx, r.WaitMs))
@@ -74,17 +77,7 @@ func (a *Server) revoke(ctx context.Context, r *apiv1.RevokeRequest, tell listen
 	if unchecked != nil && !errors.Is(unchecked, errIDUnchecked) {
 		return nil, unchecked
 	}
-	states := make([]*apiv1.Revocation, len(roots))
-	err = eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, rootsPerChunk, func(c chunk[ident.Root]) error {
-		cut, err := a.cut(c, actor, revocation.Reason(r.Reason), until, a.hearsEach(tell))
-		if err == nil {
-			for i, place := range c.places {
-				states[place] = cut[i]
-			}
-			a.follow(ctx, c, states, until, tell)
-		}
-		return err
-	})
+	states, err := a.cutAndFollow(ctx, roots, actor, revocation.Reason(r.Reason), until, tell)
 	if err != nil {
 		return nil, explainCut(roots, states, err)
 	}
@@ -109,18 +102,6 @@ func waitOf(ctx context.Context, waitMs *uint32) time.Duration {
 // nextWait returns how long the next request should wait, in whole milliseconds.
 func nextWait(until time.Time) time.Duration {
 	return min(max(time.Until(until), 0), waitSlice).Round(time.Millisecond)
-}
-
-// cut ignores the caller's context: a revoke that has begun must not stop halfway because its caller hung up.
-func (a *Server) cut(
-	c chunk[ident.Root], actor, why string, until time.Time, untilFirst bool,
-) ([]*apiv1.Revocation, error) {
-	wait := nextWait(until)
-	request := &pb.Cut{
-		Roots: keysOf(c.items), Actor: actor, Reason: why, WaitMs: uint32(wait.Milliseconds()), UntilFirst: untilFirst,
-	}
-	call := &relay.Call{To: c.shard, Writes: true, Holds: wait}
-	return a.revocations(context.Background(), request, call, len(c.items))
 }
 
 func (a *Server) await(

@@ -284,22 +284,32 @@ func spellSuspended(state *apiv1.Revocation) string {
 type suspensionRequest = replica.Request[*pb.SuspensionStates]
 
 // changeSuspensions sends each shard its request, and then waits for the partitions. Like a cut, the
-// request does not stop halfway because its caller hung up.
+// request does not stop halfway because its caller hung up. A request that fails ends the wait, so that the caller
+// repeats it soon.
 func (a *Server) changeSuspensions(
 	ctx context.Context, roots []ident.Root, until time.Time, requestFor func(chunk[ident.Root]) suspensionRequest,
 ) ([]*suspensionChange, error) {
 	changes := make([]*suspensionChange, len(roots))
-	err := eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, rootsPerChunk, func(c chunk[ident.Root]) error {
+	following, stop := context.WithCancel(ctx)
+	defer stop()
+	m := a.config.Caller.Map()
+	turns := newTurns(m, len(roots))
+	err := eachChunk(m, roots, ident.Root.Slot, rootsPerChunk, func(c chunk[ident.Root]) error {
 		request, call := requestFor(c), &relay.Call{To: c.shard, Writes: true, Urgent: true}
 		_, resumes := request.(*pb.Resume)
 		if resumes {
 			call.Allowed = a.stillHas(ctx, access.Revoker, access.LimitedRevoker)
 		}
-		reply, err := relay.Ask(context.Background(), a.config.Caller, request, call)
+		var reply *pb.SuspensionStates
+		err := turns.take(c.shard, func() (err error) {
+			reply, err = relay.Ask(context.Background(), a.config.Caller, request, call)
+			return err
+		})
 		if err := cmp.Or(err, relay.CheckAnswers(c.shard, len(reply.GetStates()), len(c.items))); err != nil {
+			stop()
 			return err
 		}
-		for i, change := range a.followSteps(ctx, reply.States, resumes, until) {
+		for i, change := range a.followSteps(following, reply.States, resumes, until) {
 			changes[c.places[i]] = change
 		}
 		return nil

@@ -1,4 +1,4 @@
-# mark: heavy
+# mark: by-hand
 """One protected API stops answering, and the sinks of all services run out of open files and exit.
 
 Agents call the nodes' proxy ports 450 times a second, and hang up after 1 s, so a sink has about 150 callers at a time.

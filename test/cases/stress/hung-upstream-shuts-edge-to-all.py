@@ -1,4 +1,4 @@
-# mark: heavy
+# mark: by-hand
 """One protected API stops answering, and the edge then takes no new connection, for any service or for a revoke.
 
 Agents call that API through the edge 150 times a second, and hang up after 1 s. The edge may have 4,096 open files.

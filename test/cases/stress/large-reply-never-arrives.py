@@ -1,4 +1,4 @@
-# mark: heavy
+# mark: by-hand
 """Under a memory limit, a revoke whose reply is large never gets an answer: the node closes the connection each time.
 
 The nodes have GOMEMLIMIT=256MiB. 13,000 roots are revoked by label, with a reason of 1,000 bytes.

@@ -1,4 +1,4 @@
-# mark: heavy
+# mark: by-hand
 """Stopping thousands of one root's carriers stalls the revokes and the effects of all other roots.
 
 The cluster has three cores. A root has 10,000 carriers, and 800 callers stop them for 40 s, one call for each.
