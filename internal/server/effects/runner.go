@@ -13,7 +13,6 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/base/openfiles"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/inflight"
 	"github.com/rootfence/rootfence/reason"
@@ -46,8 +45,7 @@ type Runner struct {
 // New returns a runner. Its sink may trust every token. Place is as in guard.NewEmbedded.
 func New(sink guard.BatchSink, upstream guard.Upstream, log *slog.Logger, lock *guard.Lock, place string) *Runner {
 	r := &Runner{
-		upstream: upstream, guard: guard.NewEmbedded(sink, log, lock, place), log: log,
-		places: inflight.WithFiles(maxActing, openfiles.ForCalls()),
+		upstream: upstream, guard: guard.NewEmbedded(sink, log, lock, place), places: inflight.New(maxActing), log: log,
 	}
 	r.pipeline = guard.NewPipeline(r.guard, upstream)
 	life, end := context.WithCancelCause(context.Background())
