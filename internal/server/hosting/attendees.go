@@ -18,9 +18,12 @@ const maxAttendees = 4096
 // attendees are the edges that have polled a node lately. A node cannot call an edge, so its questions go out in the
 // answers to those polls, and their answers come with the next.
 type attendees struct {
-	mu       sync.Mutex
-	byHolder map[string]*attendee
+	mu     sync.Mutex
+	bySeat map[seat]*attendee
 }
+
+// seat is where an edge's questions wait. Any key can name any holder, so each key has seats of its own.
+type seat struct{ keyName, holder string }
 
 // attendee needs the lock of its attendees.
 type attendee struct {
@@ -45,27 +48,30 @@ type reply struct {
 
 // forgetSilent keeps the edges that the control group lists, since those may be serving through other nodes.
 func (all *attendees) forgetSilent(listed []*pb.EdgeHolder) {
-	maps.DeleteFunc(all.byHolder, func(holder string, a *attendee) bool {
+	maps.DeleteFunc(all.bySeat, func(at seat, a *attendee) bool {
 		return time.Since(a.seenAt) > control.KeyLease &&
-			!slices.ContainsFunc(listed, func(e *pb.EdgeHolder) bool { return e.Holder == holder })
+			!slices.ContainsFunc(listed, func(e *pb.EdgeHolder) bool { return e.Holder == at.holder })
 	})
 }
 
 // enter notes a poll, and delivers its answers.
-func (all *attendees) enter(poll *pb.Attendance, serves func(string) bool, listed []*pb.EdgeHolder) (*attendee, error) {
+func (all *attendees) enter(
+	keyName string, poll *pb.Attendance, serves func(string) bool, listed []*pb.EdgeHolder,
+) (*attendee, error) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.forgetSilent(listed)
-	a := all.byHolder[poll.Edge.GetHolder()]
+	at := seat{keyName, poll.Edge.GetHolder()}
+	a := all.bySeat[at]
 	if a == nil {
-		if len(all.byHolder) >= maxAttendees {
+		if len(all.bySeat) >= maxAttendees {
 			return nil, reason.Overloaded.Errorf("%d edges poll this node already; stop some", maxAttendees)
 		}
-		if all.byHolder == nil {
-			all.byHolder = map[string]*attendee{}
+		if all.bySeat == nil {
+			all.bySeat = map[seat]*attendee{}
 		}
 		a = &attendee{questions: map[uint64]question{}, asked: make(chan struct{}, 1)}
-		all.byHolder[poll.Edge.GetHolder()] = a
+		all.bySeat[at] = a
 	}
 	a.name, a.seenAt, a.serves = poll.Edge.GetName(), time.Now(), serves
 	for _, answer := range poll.Answers {
@@ -98,6 +104,17 @@ func (all *attendees) unanswered(a *attendee) (probes []*pb.Probe) {
 	return probes
 }
 
+// serving returns a service's edges by their holders. An edge whose key has been replaced is at its newest seat.
+func (all *attendees) serving(service string) map[string]*attendee {
+	found := map[string]*attendee{}
+	for at, a := range all.bySeat {
+		if other := found[at.holder]; a.serves(service) && (other == nil || a.seenAt.After(other.seenAt)) {
+			found[at.holder] = a
+		}
+	}
+	return found
+}
+
 // ask puts a question to each edge of a service, except the one with the sender's holder.
 func (all *attendees) ask(
 	ctx context.Context, service, sender string, probe *pb.Probe, listed []*pb.EdgeHolder,
@@ -111,8 +128,8 @@ func (all *attendees) ask(
 	all.forgetSilent(listed)
 	probe.Nonce = rand.Uint64()
 	var replies []*reply
-	for holder, a := range all.byHolder {
-		if holder == sender || !a.serves(service) {
+	for holder, a := range all.serving(service) {
+		if holder == sender {
 			continue
 		}
 		r, q := &reply{edge: a.name}, question{probe, make(chan *pb.Probe, 1)}

@@ -49,18 +49,19 @@ type Edges struct {
 	attendees attendees
 }
 
-// authorize refuses any but an edge's key. Nodes of version 5 would wait for no edge, and tell none their secrets.
-func (e *Edges) authorize(key string) error {
+// authorize returns the name of an edge's key, and refuses any other.
+// Nodes of version 5 would wait for no edge, and tell none their secrets.
+func (e *Edges) authorize(key string) (string, error) {
 	if e.Life.Err() != nil {
-		return reason.Unavailable.Errorf("this node is stopping; try another node")
+		return "", reason.Unavailable.Errorf("this node is stopping; try another node")
 	}
 	roles := []access.Role{access.Edge}
 	for service := range access.FindOwnEdges(e.Cache.State().Keys) {
 		roles = append(roles, access.EdgeFor(service))
 	}
-	_, err := e.Cache.Authorize(key, roles...)
+	name, err := e.Cache.Authorize(key, roles...)
 	m, leased := e.Cache.Leased()
-	return cmp.Or(m.ClusterVersion().RequireIfLeased(leased, topology.SixthVersion, "a proxy at an edge"), err)
+	return name, cmp.Or(m.ClusterVersion().RequireIfLeased(leased, topology.SixthVersion, "a proxy at an edge"), err)
 }
 
 func (e *Edges) whileAlive(ctx context.Context) (context.Context, func()) {
@@ -80,7 +81,7 @@ func (e *Edges) mayProxy(key, service string) bool {
 // Watch implements pb.ProxiesServer.
 func (e *Edges) Watch(ctx context.Context, poll *pb.WatchControl) (*pb.ControlState, error) {
 	key := rpc.Key(ctx)
-	if err := e.authorize(key); err != nil {
+	if _, err := e.authorize(key); err != nil {
 		return nil, err
 	}
 	ctx, cancel := e.whileAlive(ctx)
@@ -122,11 +123,12 @@ func without[T interface{ GetService() string }](all []T, isHidden func(service 
 // Attend implements pb.ProxiesServer.
 func (e *Edges) Attend(ctx context.Context, poll *pb.Attendance) (*pb.Briefing, error) {
 	key := rpc.Key(ctx)
-	if err := e.authorize(key); err != nil {
+	keyName, err := e.authorize(key)
+	if err != nil {
 		return nil, err
 	}
 	serves := func(service string) bool { return !slices.Contains(poll.Except, service) && e.mayProxy(key, service) }
-	a, err := e.attendees.enter(poll, serves, e.Cache.State().Edges)
+	a, err := e.attendees.enter(keyName, poll, serves, e.Cache.State().Edges)
 	if err != nil {
 		return nil, err
 	}

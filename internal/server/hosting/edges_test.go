@@ -15,7 +15,7 @@ func TestANodeWithoutALeaseDoesNotTellAnEdgeThatTheClusterIsTooOld(t *testing.T)
 	first.ClusterVersion = uint32(topology.FifthVersion)
 	cache := must.Get(control.NewCache(control.InitialState(first, "key"), t.TempDir(), topology.HighestVersion))
 	edges := &Edges{Cache: cache, Life: t.Context()}
-	if err := edges.authorize("key"); reason.Of(err) != reason.StaleView {
+	if _, err := edges.authorize("key"); reason.Of(err) != reason.StaleView {
 		t.Errorf("got %v", err)
 	}
 }

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The service vault is taken from the shared edge, and gets a key with the role edge:vault. That key reads the shared
 edge's holder from a permit of its own service, and polls under that holder while the service api's secret is rotated.
 --control polls under a holder of its own.
