@@ -57,6 +57,9 @@ func (r *role) screen(op *Op, w *waitingOp, at conditions) Status {
 		status, _ := r.recall(op, w, s)
 		return status
 	}
+	if op.Kind == GiveUp && KeyHoldsSecret(op.Key) && r.permits.find(op.Carrier, op.Key) == nil {
+		return forbidden // Its Admit is refused too, so no row is needed to turn that away.
+	}
 	if !op.createsEffect() {
 		status := cmp.Or(r.checkFreesKey(op), r.checkEndsHold(op))
 		if status == 0 && r.movesOf(s) != 0 && r.needsPast(op) {
@@ -84,7 +87,7 @@ func (r *role) screen(op *Op, w *waitingOp, at conditions) Status {
 // admit returns why a new effect would be refused. Otherwise it sets w.root, and reserves room for a permit.
 func (r *role) admit(op *Op, w *waitingOp, s carrierRoots, at conditions) (refusal Status) {
 	root, refusal := r.authorize(s, at.view)
-	if refusal == 0 && op.Forbidden {
+	if refusal == 0 && (op.Forbidden || KeyHoldsSecret(op.Key)) {
 		return forbidden
 	}
 	switch {

@@ -189,6 +189,8 @@ func (r *request) answer(position int, result *sink.Result, err error) *apiv1.Si
 	}
 	if r.ops[position].unleased && reason.Of(err) == reason.Forbidden {
 		err = control.ErrUnleased
+	} else if err != nil && reason.Of(err) == reason.Forbidden && sink.KeyHoldsSecret(r.sent(position).Key) {
+		err = sink.ErrSecretInKey
 	}
 	if result.Status == sink.RootFull || result.Status == sink.PartitionFull {
 		// The authority sends a person's settlement to services that it does not host.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An agent makes its idempotency keys from its API key, which is now its token. An auditor exports the live root's
 ledger, and tries what it finds there. --control uses a plain key."""
 
