@@ -88,10 +88,8 @@ By reading, a withheld answer never frees its key, and its error says that the A
 
 ## What remains
 
-- The record has the 24 tokens that expire last, and a leader whose wall clock is far ahead overlooks them. A proxy whose file has no OAuth, and which has never heard of a token, does not ask. In those cases only the witnesses protect a token.
-- A resolver's call can carry a rotated key that has not been announced, since no revoke may wait for that.
+- A leader whose wall clock is far ahead overlooks the recorded tokens, and only the witnesses then protect them.
 - If a gateway withholds an answer that announces a task, it keeps no id of that task, so the permit may need a person. This was found by reading.
-- A gateway masks its first handshake, which has the server's instructions and tools, only by what it knows at its start.
 - A proxy that a program embeds has witnesses only if the program gives it `Peers` and `Witnesses`.
 
 **Tests.** `TestACutOffNodeAndItsEdgeShowNoSecretThatTheyMissed` failed for the node and the edge. `TestAWitnessPassesANewSecretOn` covers the three gaps.

@@ -868,7 +868,9 @@ type NoteSecretsRequest struct {
 	// Records nothing, and asks the control group itself how many are missing, since a node's copy may be old.
 	OnlyConfirm bool `protobuf:"varint,5,opt,name=only_confirm,json=onlyConfirm,proto3" json:"only_confirm,omitempty"`
 	// With this, the call is only about OAuth tokens, and goes to the control group itself.
-	AccessTokens  *AccessTokens `protobuf:"bytes,6,opt,name=access_tokens,json=accessTokens,proto3" json:"access_tokens,omitempty"`
+	AccessTokens *AccessTokens `protobuf:"bytes,6,opt,name=access_tokens,json=accessTokens,proto3" json:"access_tokens,omitempty"`
+	// Those in use are temporary keys, which are replaced too often for all to be kept. They push the oldest out.
+	Temporary     bool `protobuf:"varint,7,opt,name=temporary,proto3" json:"temporary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +945,13 @@ func (x *NoteSecretsRequest) GetAccessTokens() *AccessTokens {
 		return x.AccessTokens
 	}
 	return nil
+}
+
+func (x *NoteSecretsRequest) GetTemporary() bool {
+	if x != nil {
+		return x.Temporary
+	}
+	return false
 }
 
 // The fingerprints of a proxy's OAuth tokens. Each is the first 16 bytes of a SHA-256 hash.
@@ -1032,8 +1041,10 @@ type NoteSecretsResponse struct {
 	ClusterVersion uint32 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The record has OAuth tokens, of which the caller must confirm that it lacks none.
 	HasAccessTokens bool `protobuf:"varint,6,opt,name=has_access_tokens,json=hasAccessTokens,proto3" json:"has_access_tokens,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Those in use were not recorded, since the record has no room until EndSecrets.
+	Full          bool `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NoteSecretsResponse) Reset() {
@@ -1104,6 +1115,13 @@ func (x *NoteSecretsResponse) GetClusterVersion() uint32 {
 func (x *NoteSecretsResponse) GetHasAccessTokens() bool {
 	if x != nil {
 		return x.HasAccessTokens
+	}
+	return false
+}
+
+func (x *NoteSecretsResponse) GetFull() bool {
+	if x != nil {
+		return x.Full
 	}
 	return false
 }
@@ -1571,26 +1589,28 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x05place\x18\x01 \x01(\tR\x05place\"n\n" +
 	"\x16NoteToolServerResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\bR\x05first\x12>\n" +
-	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"\xd3\x01\n" +
+	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"\xf1\x01\n" +
 	"\x12NoteSecretsRequest\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\fR\x04salt\x12\x15\n" +
 	"\x06in_use\x18\x02 \x03(\fR\x05inUse\x12\x16\n" +
 	"\x06former\x18\x03 \x03(\fR\x06former\x12\x16\n" +
 	"\x06public\x18\x04 \x03(\fR\x06public\x12!\n" +
 	"\fonly_confirm\x18\x05 \x01(\bR\vonlyConfirm\x12?\n" +
-	"\raccess_tokens\x18\x06 \x01(\v2\x1a.rootfence.v1.AccessTokensR\faccessTokens\"i\n" +
+	"\raccess_tokens\x18\x06 \x01(\v2\x1a.rootfence.v1.AccessTokensR\faccessTokens\x12\x1c\n" +
+	"\ttemporary\x18\a \x01(\bR\ttemporary\"i\n" +
 	"\fAccessTokens\x12\x14\n" +
 	"\x05known\x18\x01 \x03(\fR\x05known\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x17\n" +
 	"\alife_ms\x18\x03 \x01(\x03R\x06lifeMs\x12\x16\n" +
-	"\x06client\x18\x04 \x01(\fR\x06client\"\xdc\x01\n" +
+	"\x06client\x18\x04 \x01(\fR\x06client\"\xf0\x01\n" +
 	"\x13NoteSecretsResponse\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\fR\x04salt\x12\x1a\n" +
 	"\brecorded\x18\x02 \x03(\fR\brecorded\x12\x18\n" +
 	"\amissing\x18\x03 \x01(\rR\amissing\x12&\n" +
 	"\x0frecorded_for_ms\x18\x04 \x01(\x04R\rrecordedForMs\x12'\n" +
 	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x12*\n" +
-	"\x11has_access_tokens\x18\x06 \x01(\bR\x0fhasAccessTokens\"?\n" +
+	"\x11has_access_tokens\x18\x06 \x01(\bR\x0fhasAccessTokens\x12\x12\n" +
+	"\x04full\x18\a \x01(\bR\x04full\"?\n" +
 	"\x13PassUnfencedRequest\x12\x14\n" +
 	"\x05again\x18\x01 \x01(\bR\x05again\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\tR\x04call\"D\n" +

@@ -33,6 +33,8 @@ type call struct {
 	// keyless says that the key was made up here, so that nobody will ask for a replay.
 	keyless bool
 	method  string
+	// sender has the credential that the call is sent with, which may be newer than the rules that it arrived under.
+	sender *rules
 	// target is the upstream's URL.
 	target *url.URL
 	header http.Header
@@ -73,11 +75,10 @@ func (h *handler) readHead(r *http.Request) (*call, error) {
 	if c.keyless {
 		c.effect.Key = gate.NewKey()
 	}
-	c.body, c.refusal = h.newBody(r, c), h.prepare(r, c)
+	c.sender, c.body, c.refusal = h.rules, h.newBody(r, c), h.prepare(r, c)
 	if c.keyless && c.refusal != nil {
 		return nil, c.refusal
 	}
-	h.bind(&c.effect, c)
 	return c, nil
 }
 
@@ -120,10 +121,12 @@ func (h *handler) readBody(w http.ResponseWriter, r *http.Request, c *call) erro
 		buffer := h.buffers.Get().(*[]byte)
 		defer h.buffers.Put(buffer)
 		u := &upload{handler: h, w: w, r: r, call: c, renewAt: spool.Small}
+		u.tokens = &tokenSearch{isIn: holdsOwnToken(c.effect.Token)}
+		body := u.tokens.through(io.TeeReader(u, sum))
 		var bodyErr error
-		parts, bodyErr = u.inspect(io.TeeReader(u, sum), *buffer, h.upstream.Credential)
+		parts, bodyErr = u.inspect(body, *buffer, h.upstream.Credential)
 		// An error is the upload's own, which it keeps.
-		_, _ = io.CopyBuffer(sum, u, *buffer)
+		_, _ = io.Copy(io.Discard, body)
 		if u.stopWatching != nil {
 			u.stopWatching()
 		}
@@ -132,12 +135,17 @@ func (h *handler) readBody(w http.ResponseWriter, r *http.Request, c *call) erro
 		}
 		if len(r.Trailer) > 0 {
 			bodyErr = errTrailers
+		} else if u.tokens.found.Load() {
+			bodyErr = errOwnTokenInBody
 		}
-		c.refusal = cmp.Or(u.fenced, c.refusal, bodyErr, h.live.checkUnchanged(h.rules))
+		if c.refusal = cmp.Or(u.fenced, c.refusal, bodyErr); c.refusal == nil {
+			c.refusal = h.refresh(c)
+		}
 	}
 	if c.keyless && c.refusal != nil {
 		return c.refusal
 	}
+	c.sender.bind(&c.effect, c)
 	c.digests = h.headers.digests(r.Header, sum.Sum(nil), parts)
 	c.effect.PayloadDigest = c.digests.present
 	return nil
@@ -163,6 +171,7 @@ func (u *upload) inspect(body io.Reader, buffer []byte, added *outbound.Credenti
 		// A small body can be much work to decode.
 		u.checkToken()
 		body, err = decoded(encoding, body)
+		body = u.tokens.through(body)
 	}
 	switch err = cmp.Or(err, checkCharset(contentType)); {
 	case err != nil:

@@ -45,6 +45,11 @@ func encodingOf(header http.Header) string {
 	return encoding
 }
 
+// isDecodable reports an encoding that decoded takes.
+func isDecodable(encoding string) bool {
+	return slices.Contains([]string{"gzip", "x-gzip", "deflate"}, encoding)
+}
+
 // decoded returns a body as its reader will see it. Reading fails beyond MaxBody.
 func decoded(encoding string, body io.Reader) (content io.ReadCloser, err error) {
 	switch encoding {

@@ -66,11 +66,11 @@ func (x *exchange) do(effect guard.Effect) (*apiv1.CommitResponse, error) {
 		} else if err != nil {
 			return done, refuseHop(err)
 		}
-		if err := x.live.checkUnchanged(x.rules); err != nil {
+		if err := x.refresh(x.call); err != nil {
 			return done, err
 		}
 		effect.Operation = operationOf(x.call.method, x.hop.asked)
-		x.bind(&effect, x.call)
+		x.call.sender.bind(&effect, x.call)
 	}
 }
 

@@ -1,6 +1,7 @@
 package httpguard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -24,8 +25,10 @@ const (
 // liveRules follows the settings and the credential. While it cannot use the settings it refuses,
 // so that no replica serves by older ones.
 type liveRules struct {
-	config     Config
-	keeper     *outbound.Keeper
+	config Config
+	keeper *outbound.Keeper
+	// secrets is the keeper's Current, or its Followed for a former upstream.
+	secrets    func() *outbound.Secrets
 	complaints rate.Sometimes
 	last       atomic.Pointer[build]
 	former     formerRules
@@ -53,6 +56,7 @@ func newLiveRules(config Config) *liveRules {
 		config: config, keeper: outbound.NewKeeper(config.Log.With("service", config.Service), config.Peers),
 		complaints: rate.Sometimes{Interval: time.Minute},
 	}
+	l.secrets = l.keeper.Current
 	l.last.Store(&build{})
 	return l
 }
@@ -92,7 +96,7 @@ func (l *liveRules) newRules(settings *apiv1.ProxySettings, edited bool) (*rules
 // current returns the rules for the present settings and credential.
 func (l *liveRules) current() (*rules, error) {
 	r, err := l.bySettings()
-	if err != nil || r.secrets == l.keeper.Current() {
+	if err != nil || r.secrets == l.secrets() {
 		return r, err
 	}
 	l.building.Lock()
@@ -165,6 +169,31 @@ func (l *liveRules) withEarlierCredential(r *rules, identity string) *rules {
 	}
 	r.byIdentity.Store(identity, made)
 	return made
+}
+
+// forQuestion returns some rules with their credential as it may be sent now.
+func (l *liveRules) forQuestion(r *rules) (*rules, error) {
+	last := cmp.Or(r.lent.Load(), r)
+	secrets, err := l.keeper.Lend(last.secrets)
+	if err != nil || secrets == last.secrets {
+		return last, err
+	}
+	made, err := newRules(l.config, origin{r.settings, r.edited, secrets})
+	r.lent.Store(made)
+	return made, err
+}
+
+// refresh readies a call that has waited, for its body or for a redirect, to be sent with the present credential.
+func (h *handler) refresh(c *call) error {
+	now, err := h.live.current()
+	if err = cmp.Or(h.live.checkUnchanged(h.rules), err); err != nil || now == c.sender {
+		return err
+	}
+	if now.place != h.place || !now.upstream.CanStandFor(h.upstream.Credential) {
+		return errChanged
+	}
+	c.sender = now
+	return now.secrets.CheckMasksAll()
 }
 
 // checkUnchanged refuses a request whose body has outlasted the settings that it arrived under.

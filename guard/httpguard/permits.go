@@ -12,6 +12,8 @@ import (
 	"sync"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
@@ -169,10 +171,10 @@ func (l *liveRules) Resolve(ctx context.Context, attempt guard.Attempt) (guard.R
 	}
 	to.allowed = l.last.Load().settings.GetAllow()
 	if to.identity == "" || to.identity == r.identity {
-		return r.decide(ctx, attempt, scope, to)
+		return l.decide(ctx, r, attempt, scope, to)
 	}
 	if own := l.withEarlierCredential(r, to.identity); own != nil {
-		if found, err := own.decide(ctx, attempt, scope, to); err == nil {
+		if found, err := l.decide(ctx, own, attempt, scope, to); err == nil {
 			return found, nil
 		}
 	}
@@ -180,7 +182,7 @@ func (l *liveRules) Resolve(ctx context.Context, attempt guard.Attempt) (guard.R
 	if _, isJob := jobOf(attempt.ExternalRef); isJob {
 		return guard.Resolution{}, errOtherCredential
 	}
-	found, err := r.decide(ctx, attempt, scope, to)
+	found, err := l.decide(ctx, r, attempt, scope, to)
 	if found.Outcome == ident.Failed || found.Outcome == ident.Unknown {
 		return guard.Resolution{}, errOtherCredential
 	}
@@ -190,16 +192,35 @@ func (l *liveRules) Resolve(ctx context.Context, attempt guard.Attempt) (guard.R
 var errDenied = errors.New("the resolver says that the call did nothing, though the API answered it with a success " +
 	"or a redirect; name the call in --job-never if it starts no job, or settle its permit")
 
-// decide follows the attempt's job, or asks the resolver.
-func (r *rules) decide(
-	ctx context.Context, attempt guard.Attempt, scope string, to addressee,
+// reaches reports whether a question by these rules goes to a permit's upstream and tenant.
+func (r *rules) reaches(to addressee) bool {
+	if to.fingerprint == "" || to.fingerprint == r.fingerprint {
+		return true
+	}
+	if to.identity == r.identity {
+		for tenant := range r.secrets.TenantsByAnyMarks() {
+			if to.fingerprint == r.fingerprintWith(tenant) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// decide follows the attempt's job, or asks the resolver, by some rules of the service.
+func (l *liveRules) decide(
+	ctx context.Context, r *rules, attempt guard.Attempt, scope string, to addressee,
 ) (guard.Resolution, error) {
-	if to.fingerprint != "" && to.fingerprint != r.fingerprint {
+	if !r.reaches(to) {
 		return guard.Resolution{}, errEditedSince
 	}
 	answered := outcomeWithoutJob(attempt.ExternalRef)
 	if answered != ident.Open && r.jobs != nil && r.startedNoJob(attempt) {
 		return guard.Resolution{Outcome: answered}, nil
+	}
+	r, err := l.forQuestion(r)
+	if err != nil {
+		return guard.Resolution{}, err
 	}
 	if started, isJob := jobOf(attempt.ExternalRef); isJob {
 		if r.jobs == nil {
@@ -259,13 +280,22 @@ func (l *liveRules) at(place string) (*rules, error) {
 func (f *formerRules) find(config Config, settings *apiv1.ProxySettings, place string) *liveRules {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.byPlace == nil {
+		f.byPlace = map[string]*liveRules{}
+	}
 	if f.settings != settings {
-		f.settings, f.byPlace = settings, map[string]*liveRules{}
+		f.settings = settings
+		maps.DeleteFunc(f.byPlace, func(_ string, l *liveRules) bool {
+			return !slices.ContainsFunc(settings.GetFormer(), func(s *apiv1.ProxySettings) bool {
+				return proto.Equal(s, l.settings())
+			})
+		})
 	}
 	isThere := func(s *apiv1.ProxySettings) bool { return declared.Place(s.Upstream) == place }
 	if at := slices.IndexFunc(settings.GetFormer(), isThere); at >= 0 && f.byPlace[place] == nil {
 		config.Settings = func() *apiv1.ProxySettings { return settings.Former[at] }
-		f.byPlace[place] = newLiveRules(config)
+		former := newLiveRules(config)
+		former.secrets, f.byPlace[place] = former.keeper.Followed, former
 	}
 	return f.byPlace[place]
 }

@@ -2,6 +2,7 @@ package httpguard
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -105,7 +106,8 @@ func (r *resolver) kept(found finding, to addressee) []byte {
 	if found.Status == 0 || isPart || isMangled || needsDecoding(lost.header) {
 		return nil
 	}
-	lost.withheld = r.credential.MaskSecrets(lost.body.Head())
+	lost.withheld = cmp.Or(r.credential.MaskSecrets(lost.body.Head()), maskHeader(lost.header, r.credential),
+		r.credential.CheckMasksAll())
 	return lost.kept()
 }
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -54,6 +55,8 @@ type rules struct {
 	// identity stands for the whole credential, and byIdentity has these *rules with each earlier one that was needed.
 	identity   string
 	byIdentity sync.Map
+	// lent is what forQuestion has last made of these rules, or nil.
+	lent atomic.Pointer[rules]
 	// margin is how far a secret can reach beyond a byte that is part of it. It is 0 without a secret.
 	margin int64
 	// buffers has values of type *[]byte that are long enough for CopyMasked.
@@ -133,12 +136,11 @@ func newRules(base Config, from origin) (*rules, error) {
 		origin: from, upstream: upstream, bases: bases{upstream.URL}, timeout: config.Timeout, jobs: jobs,
 		margin: int64(max(upstream.LongestSecret()-1, 0)), place: declared.Place(settings.GetUpstream()),
 	}
-	address := strings.TrimSuffix(upstream.URL.String(), "/")
-	r.fingerprint = fmt.Sprintf("%.6x", sha256.Sum256([]byte(address+secrets.Tenant())))
+	r.fingerprint = r.fingerprintWith(secrets.Tenant())
 	r.identity = upstream.Identity()
 	r.moved = len(settings.GetFormer()) > 0
 	if r.place == "" && from.edited {
-		r.place, r.moved = declared.Place(address), true
+		r.place, r.moved = declared.Place(r.address()), true
 	}
 	r.buffers.New = func() any { return new(make([]byte, bufferSize+r.margin)) }
 	if r.headers, err = base.headerRules(from, upstream.Credential); err != nil {
@@ -166,4 +168,11 @@ func newRules(base Config, from origin) (*rules, error) {
 		r.resolver = &resolver{endpoint, upstream.Credential, len(settings.GetFormerHeaders()) > 0}
 	}
 	return r, nil
+}
+
+func (r *rules) address() string { return strings.TrimSuffix(r.upstream.URL.String(), "/") }
+
+// fingerprintWith must never change, since permits store what it returns.
+func (r *rules) fingerprintWith(tenant string) string {
+	return fmt.Sprintf("%.6x", sha256.Sum256([]byte(r.address()+tenant)))
 }

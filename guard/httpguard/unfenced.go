@@ -138,16 +138,20 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 		}
 		renewAt := int64(spool.Small)
 		out.Body = &watchedBody{ReadCloser: r.Body, flowed: func(read int64) { renewDeadline(w, read, &renewAt) }}
-		if pass.Limited {
-			body, err := h.readWithoutOverrides(w, r)
+		scan := &tokenSearch{isIn: gate.BodyHoldsToken}
+		if pass.Limited || isDecodable(encodingOf(r.Header)) {
+			read := readCompressed
+			if pass.Limited {
+				read = h.readWithoutOverrides
+			}
+			body, err := read(h.newUnfencedUpload(w, r, scan))
 			defer body.Forget()
 			if err != nil {
 				return err
 			}
 			out.Body = io.NopCloser(body.Reader())
 		}
-		scan := &tokenScan{ReadCloser: out.Body}
-		out.Body = scan
+		out.Body = confirmedBody{readCloser{scan.through(out.Body), out.Body}, scan.check}
 		var withheld error
 		transport := &passing{unfenced: h.unfenced, passage: pass}
 		proxy := &httputil.ReverseProxy{
@@ -191,11 +195,12 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 // maskUnfenced hides the operator's credential, which an API may quote from an earlier request.
 // It returns why the answer must be withheld. One that turns out so later is broken off.
 func (h *handler) maskUnfenced(response *http.Response, asked *call) (err error) {
-	if h.margin == 0 {
-		return nil
-	}
 	if err := maskHeader(response.Header, h.upstream.Credential); err != nil {
 		return err
+	}
+	if h.margin == 0 {
+		response.Body = readCloser{h.upstream.UntilFirstSecret(response.Body), response.Body}
+		return nil
 	}
 	response.Trailer = nil
 	a, skip, keep := &answer{status: response.StatusCode, header: response.Header}, int64(0), int64(math.MaxInt64)

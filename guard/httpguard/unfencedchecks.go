@@ -24,11 +24,28 @@ var (
 	signedHeaders = regexp.MustCompile(`^AWS4-.*SignedHeaders=([^, ]+)`)
 )
 
-// readWithoutOverrides stores the body of a request without a token, and refuses one that could be another call
-// than it says. The caller must forget the body, also after an error.
-func (h *handler) readWithoutOverrides(w http.ResponseWriter, r *http.Request) (*spool.Body, error) {
+// newUnfencedUpload returns an upload that has no token to watch.
+func (h *handler) newUnfencedUpload(w http.ResponseWriter, r *http.Request, tokens *tokenSearch) *upload {
 	c := &call{header: r.Header, root: gate.Nobody.Home()}
 	c.body = h.newBody(r, c)
+	return &upload{handler: h, w: w, r: r, call: c, tokens: tokens, renewAt: spool.Small, stopWatching: func() {}}
+}
+
+// readCompressed stores the body of a request without a token, and refuses one whose content has a token.
+// The caller must forget the body, also after an error.
+func readCompressed(u *upload) (*spool.Body, error) {
+	// The API judges a body that does not decode, and the upload keeps its own error.
+	if content, err := decoded(encodingOf(u.r.Header), u); err == nil {
+		_, _ = io.Copy(io.Discard, u.tokens.through(content))
+	}
+	_, _ = io.Copy(io.Discard, u)
+	return u.call.body, cmp.Or(u.err, u.tokens.check())
+}
+
+// readWithoutOverrides stores the body of a request without a token, and refuses one that could be another call
+// than it says. The caller must forget the body, also after an error.
+func (h *handler) readWithoutOverrides(u *upload) (*spool.Body, error) {
+	r, c := u.r, u.call
 	for name := range r.Header {
 		if overrideHeaders.has(withHyphens(name)) && !h.headers.allowedByOwner.has(name) {
 			return c.body, h.headers.refuse([]string{name})
@@ -42,11 +59,10 @@ func (h *handler) readWithoutOverrides(w http.ResponseWriter, r *http.Request) (
 	}
 	buffer := h.buffers.Get().(*[]byte)
 	defer h.buffers.Put(buffer)
-	// It has no token to watch, and does not get the headers of the credential.
-	u := &upload{handler: h, w: w, r: r, call: c, renewAt: spool.Small, stopWatching: func() {}}
+	// It does not get the headers of the credential.
 	_, err := u.inspect(u, *buffer, h.unfenced.upstream.Credential)
 	_, _ = io.Copy(io.Discard, u) // It keeps its error.
-	return c.body, cmp.Or(u.err, err)
+	return c.body, cmp.Or(u.err, err, u.tokens.check())
 }
 
 func connectionNames(r *http.Request, headers ...string) bool {

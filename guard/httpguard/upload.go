@@ -29,6 +29,8 @@ type upload struct {
 	w    http.ResponseWriter
 	r    *http.Request
 	call *call
+	// tokens searches the body, and its content if that is decoded.
+	tokens *tokenSearch
 	// read counts the bytes, and renewAt is the count at which the agent gets more time.
 	read, renewAt int64
 	// stopWatching is set once the token has been checked.

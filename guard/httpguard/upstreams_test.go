@@ -128,6 +128,13 @@ func TestACredentialGoesToAnotherHostOnlyIfItIsNamedAgain(t *testing.T) {
 		t.Errorf("with no credential file, the move got %v", err)
 	}
 	moved.Settings.CredentialFile = r.credentialFile
+	for _, settings := range []*apiv1.ProxySettings{moved.Settings, {Resolver: moved.Settings.Upstream}} {
+		_, err := cluster.SetService(t.Context(), &apiv1.SetServiceRequest{Service: service, Settings: settings})
+		if !errors.Is(err, reason.Invalid) {
+			t.Errorf("with a file that does not name the host, %v got %v", settings, err)
+		}
+	}
+	must.Do(t, os.WriteFile(r.credentialFile, []byte(credentials+"\nsend_to = localhost"), 0o600))
 	must.Get(cluster.SetService(t.Context(), moved))
 }
 

@@ -19,7 +19,8 @@ func (k *Keeper) recordAsWitness() Witnesses {
 			k.look()
 		}
 		note, salt, f := k.register.note, k.register.servedSalt, k.current.file
-		known := slices.Concat(k.inUse(f), f.marked, recordable(k.formerValues, k.register.pinned, k.heardValues))
+		known := slices.Concat(k.inUse(f), f.public(), k.register.pinned,
+			k.recordable(f.marked, k.formerValues, k.heardValues))
 		k.mu.Unlock()
 		if salt == nil {
 			return nil, nil // The cluster records nothing.

@@ -1,7 +1,6 @@
 package outbound
 
 import (
-	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -74,39 +73,57 @@ func (s *Secrets) credential(user *url.Userinfo, inURL ...entry) (*Credential, e
 		c.add(e)
 	}
 	if s.token != "" {
-		c.hideTokensLike(s.token)
+		if s.subscription == nil {
+			c.doubtTokensLike(s.token)
+		}
 		c.add(bearer(s.token))
 	}
 	for _, e := range slices.Concat(s.file.secretSettings(), inURL) {
 		c.conceal(e, 0)
 	}
 	for _, e := range s.former {
-		// A short one may be from a file that was cut off, and would withhold honest answers from then on.
-		if !c.public[e.name] && s.file.markOf(e.value) != public && !slices.Contains(inURL, e) {
+		switch {
+		case c.public[e.name], s.file.markOf(e.value) == public, s.file.markOf(e.text()) == public:
+		case slices.Contains(inURL, e):
+		case e.kind == secret && !s.isCutOff(e):
+			c.conceal(e, 0)
+		default:
 			c.conceal(e, minSecret)
 		}
 	}
+	rank := map[bool]int{true: 1}
+	slices.SortStableFunc(c.hidden, func(a, b pattern) int { return rank[a.doubt != nil] - rank[b.doubt != nil] })
 	return c, nil
 }
 
+// isCutOff reports a short former value with which another begins, as when its file was read half written.
+// It was never a secret, and would withhold honest answers from then on.
+func (s *Secrets) isCutOff(e entry) bool {
+	isWhole := func(other entry) bool {
+		return other.name == e.name && len(other.value) > len(e.value) && strings.HasPrefix(other.value, e.value)
+	}
+	return len(e.text()) < minSecret && slices.ContainsFunc(slices.Concat(s.file.hidden(), s.former), isWhole)
+}
+
+// CheckMasksAll is that of the keeper's present state.
+func (c *Credential) CheckMasksAll() error { return c.secrets.newest().CheckMasksAll() }
+
 // latest returns the credential to mask by. A slow answer may quote a secret that is newer than its request.
 func (c *Credential) latest() *Credential {
-	s := c.secrets
-	for s.next.Load() != nil {
-		s = s.next.Load()
-	}
+	s := c.secrets.newest()
 	if s == c.secrets {
 		return c
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.newest == nil || c.newest.secrets != s {
-		// A file that this upstream cannot use is not in force.
-		if made, err := s.credential(c.user, c.inURL...); err == nil {
-			c.newest = made
+		inURL := c.inURL
+		if c.user != nil {
+			inURL = append(slices.Clip(inURL), basic(c.user))
 		}
+		c.newest, _ = s.credential(nil, inURL...) // Only a user can make it fail.
 	}
-	return cmp.Or(c.newest, c)
+	return c.newest
 }
 
 func basic(user *url.Userinfo) entry {
@@ -161,25 +178,6 @@ func wordsOf(header string) (name, last string) {
 	return name, name[strings.LastIndexByte(name, '-')+1:]
 }
 
-// Tenant returns all of the file that may choose an account at the upstream, but not what only proves a right to it.
-func (s *Secrets) Tenant() string {
-	var lines []string
-	for _, e := range s.file.headers {
-		// A tenant's name is one even if its owner hides it.
-		_, last := wordsOf(e.name)
-		if slices.Contains(accountEndings, last) || e.kind != secret && !slices.Contains(formatEndings, last) {
-			lines = append(lines, "\n"+e.name+": "+e.value)
-		}
-	}
-	for _, name := range []string{oauthURL, oauthID, oauthAudience} {
-		if value := s.file.settings[name]; value != "" {
-			lines = append(lines, "\n"+name+" = "+value)
-		}
-	}
-	slices.Sort(lines)
-	return strings.Join(lines, "")
-}
-
 func (c *Credential) add(e entry) {
 	c.header.Set(e.name, e.value)
 	if e.kind == public {
@@ -203,14 +201,13 @@ func (c *Credential) conceal(e entry, shortest int) {
 				`the service's owner must begin that line with "public" or "secret"`, name)
 		} else if len(part) < minSecret {
 			doubt = fmt.Errorf(`it holds the secret of %s in the credential file, or data that looks the same; `+
-				`the service's owner must use one of %d bytes or more`, name, minSecret)
+				`the service's owner must use one of %d bytes or more, end the short one at the API, `+
+				`and add "public = THE SHORT ONE"`, name, minSecret)
 		}
 		for _, spelling := range spellings(name, part) {
 			c.hide(spelling, doubt)
 		}
 	}
-	rank := map[bool]int{true: 1}
-	slices.SortStableFunc(c.hidden, func(a, b pattern) int { return rank[a.doubt != nil] - rank[b.doubt != nil] })
 }
 
 // Sets returns the value that the credential gives a header, or "", and whether agents may know it.
@@ -227,4 +224,20 @@ func (c *Credential) CallersOwn(header http.Header) http.Header {
 	own := header.Clone()
 	maps.DeleteFunc(own, func(name string, _ []string) bool { return name != "Authorization" && c.header[name] == nil })
 	return own
+}
+
+// CanStandFor reports whether a request that was checked against the other credential may be sent with this one.
+// That is so if they set the same headers, and differ only in their secrets.
+func (c *Credential) CanStandFor(other *Credential) bool {
+	shape := func(of *Credential) map[string]string {
+		values := map[string]string{}
+		for _, e := range of.secrets.file.headers {
+			if values[e.name] = ""; e.kind == public || secrecyOf(e.name) == public {
+				values[e.name] = e.value
+			}
+		}
+		return values
+	}
+	return c.secrets.Signs() == other.secrets.Signs() && maps.Equal(shape(c), shape(other)) &&
+		c.secrets.file.authorizes() == other.secrets.file.authorizes()
 }

@@ -51,6 +51,8 @@ type file struct {
 	settings map[string]string
 	// marked has the texts that the owner calls secret or public. They are not sent.
 	marked []entry
+	// hosts are those to which an operator may have the file's secrets sent, besides the configuration's own.
+	hosts []string
 }
 
 // readFile reads lines of "[secret|public] Name: value", "setting = value" and "secret|public = text".
@@ -91,6 +93,8 @@ func (f *file) addLine(line string) (problem string) {
 		return "has a curly quote, a non-breaking space or an invisible character; type it again"
 	case match != nil && marks[name] != unmarked && value != "":
 		f.marked = append(f.marked, entry{`a line "` + name + ` ="`, value, marks[name]})
+	case match != nil && name == "send_to" && value != "":
+		f.hosts = append(f.hosts, strings.ToLower(value))
 	case value == "" || value == "Bearer",
 		!httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value),
 		match != nil && !slices.Contains(awsSettings, name) && !slices.Contains(oauthSettings, name):
@@ -177,6 +181,16 @@ func (f *file) secretSettings() (found []entry) {
 		}
 	}
 	return found
+}
+
+// sent returns those of the hidden entries that leave this process.
+func (f *file) sent() []entry { return (&file{headers: f.headers, settings: f.settings}).hidden() }
+
+// public returns the texts that agents may see, and that may have been recorded before their owner said so.
+func (f *file) public() []entry {
+	return slices.DeleteFunc(slices.Concat(f.marked, f.headers), func(e entry) bool {
+		return e.kind != public || len(e.text()) < minSecret
+	})
 }
 
 // hidden returns all that agents must not see.

@@ -3,7 +3,6 @@ package outbound
 import (
 	"crypto/rand"
 	"log/slog"
-	"maps"
 	"net/url"
 	"os"
 	"slices"
@@ -28,7 +27,9 @@ const (
 
 // Secrets is one state of a credential. A request is sent by a single state.
 type Secrets struct {
-	file file
+	// keeper has made this state, and masks its secrets.
+	keeper *Keeper
+	file   file
 	// token is the OAuth access token, and rejected is set when an upstream answers it with 401.
 	token    string
 	rejected *atomic.Bool
@@ -41,6 +42,14 @@ type Secrets struct {
 	subscription *subscription
 	// next is the state that has replaced this one.
 	next atomic.Pointer[Secrets]
+}
+
+// newest returns the keeper's present state.
+func (s *Secrets) newest() *Secrets {
+	for s.next.Load() != nil {
+		s = s.next.Load()
+	}
+	return s
 }
 
 // CheckMasksAll returns why no agent's request may be sent: the answer could quote a secret that is not masked.
@@ -81,8 +90,10 @@ type Keeper struct {
 	// uninformed says that neither a store, a peer nor the cluster has said what the former secrets are.
 	uninformed bool
 	register   register
-	grant      *grant
-	live       liveTokens
+	// grant is that of the present file. grants has it too, and those that open permits have needed lately.
+	grant  *grant
+	grants []*grant
+	live   liveTokens
 	// readers has when each proxy last asked this one for news.
 	readers map[string]time.Time
 	// consulted has the ids of the proxies that were running when this one asked all its peers.
@@ -133,10 +144,7 @@ func (k *Keeper) Use(rawURL, path string) (*Secrets, error) {
 func (k *Keeper) Current() *Secrets {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.path != "" && time.Since(k.looked) >= lookEvery {
-		k.look()
-		k.looked = time.Now()
-	}
+	k.lookIfDue()
 	k.tellIfDue()
 	k.await(k.catchingUp)
 	k.await(k.noteIfDue())
@@ -155,6 +163,13 @@ func (k *Keeper) await(done <-chan struct{}) {
 		k.mu.Unlock()
 		<-done
 		k.mu.Lock()
+	}
+}
+
+func (k *Keeper) lookIfDue() {
+	if k.path != "" && time.Since(k.looked) >= lookEvery {
+		k.look()
+		k.looked = time.Now()
 	}
 }
 
@@ -187,7 +202,7 @@ func (k *Keeper) look() {
 // learnFile masks a file's secrets, and goes on sending those that it began with.
 func (k *Keeper) learnFile(f file) {
 	if k.learnValues(valuesOf(f.hidden())) {
-		k.publish(k.current.file, k.current.token)
+		k.publish(k.current.file)
 	}
 }
 
@@ -198,26 +213,23 @@ func isPipe(path string) bool {
 }
 
 func (k *Keeper) adopt(f file) {
-	old, token := k.current.file, k.current.token
-	replaced := append(old.hidden(), k.inURL...)
+	replaced := append(k.current.file.hidden(), k.inURL...)
 	k.inURL = f.secretsInURL(&k.upstream, !k.isEndpoint)
 	k.formerValues = retire(k.formerValues, replaced, append(f.hidden(), k.inURL...), maxFormerValues)
-	if !maps.Equal(old.settings, f.settings) {
-		k.grant, token = &grant{}, ""
-	}
-	k.tellAt = time.Now()
-	k.publish(f, token)
+	k.grant = k.grantFor(f)
+	k.markUntold()
+	k.publish(f)
 }
 
+// markUntold has the peers told at the next chance.
+func (k *Keeper) markUntold() { k.tellAt = time.Now() }
+
 // publish replaces the current state.
-func (k *Keeper) publish(f file, token string) {
-	old := k.current
-	next := &Secrets{file: f, token: token, rejected: old.rejected, subscription: old.subscription}
-	if token != old.token {
-		next.rejected = new(atomic.Bool)
-		if old.token != "" {
-			k.formerTokens = retire(k.formerTokens, []entry{bearer(old.token)}, nil, maxFormerTokens)
-		}
+func (k *Keeper) publish(f file) {
+	old, token := k.current, k.grant.token
+	next := &Secrets{keeper: k, file: f, token: token, rejected: k.grant.rejected, subscription: old.subscription}
+	if token != old.token && old.token != "" {
+		k.formerTokens = retire(k.formerTokens, []entry{bearer(old.token)}, nil, maxFormerTokens)
 	}
 	// Only the present file says whether a segment of the present path is in doubt.
 	isPresent := func(e entry) bool {

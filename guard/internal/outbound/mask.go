@@ -3,11 +3,13 @@ package outbound
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 )
 
@@ -21,7 +23,8 @@ const (
 
 // pattern finds one spelling of a secret.
 type pattern struct {
-	*regexp.Regexp
+	// compiled waits for its first use, since a service may have hundreds of tokens, and few are ever quoted.
+	compiled func() *regexp.Regexp
 	// anchor is in every match, and much quicker to look for.
 	anchor []byte
 	// doubt is set if a copy in an answer may be data, which must not be overwritten.
@@ -32,12 +35,16 @@ type pattern struct {
 	isData func(match []byte) bool
 }
 
+func newPattern(expression, anchor string, doubt error) pattern {
+	compile := func() *regexp.Regexp { return regexp.MustCompile(expression) }
+	return pattern{compiled: sync.OnceValue(compile), anchor: []byte(anchor), doubt: doubt}
+}
+
 // hide adds the patterns for one spelling.
 func (c *Credential) hide(text string, doubt error) {
 	anchor := slices.MaxFunc(append(run.FindAllString(text, -1), ""), func(a, b string) int { return len(a) - len(b) })
 	add := func(expression string, longest int) {
-		p := pattern{Regexp: regexp.MustCompile(expression), anchor: []byte(anchor), doubt: doubt}
-		c.hidden = append(c.hidden, p)
+		c.hidden = append(c.hidden, newPattern(expression, anchor, doubt))
 		c.longest = max(c.longest, longest)
 	}
 	for _, b := range []byte(text) {
@@ -93,21 +100,28 @@ func (c *Credential) MayBeInSecret(b byte) bool {
 // LongestSecret returns the length of the longest text that Mask looks for, or 0.
 func (c *Credential) LongestSecret() int { return c.longest }
 
-// find returns where text has secrets, and the doubt of one that is no part of a certain one.
+// find returns where text has secrets, and the place and the doubt of the first that is no part of a certain one.
 // A span's third number, if it has one, is where the text begins that it is known by.
-func (c *Credential) find(text []byte) (spans [][]int, err error) {
+func (c *Credential) find(text []byte) (spans [][]int, doubtAt int, err error) {
 	var joined joinedLines
 	// The patterns with a doubt come last.
 	for _, p := range c.hidden {
 		for _, span := range p.spansIn(text, &joined) {
-			covers := func(other []int) bool { return other[0] <= span[0] && span[1] <= other[1] }
-			if p.doubt != nil && err == nil && !slices.ContainsFunc(spans, covers) {
-				err = p.doubt
+			end := span[1]
+			if errors.Is(p.doubt, errLikeToken) {
+				end = span[0] + 1 // Such a match takes in what follows a known token, such as a full stop.
+			}
+			covers := func(other []int) bool { return other[0] <= span[0] && end <= other[1] }
+			if p.doubt != nil && slices.ContainsFunc(spans, covers) {
+				continue
+			}
+			if p.doubt != nil && (err == nil || span[0] < doubtAt) {
+				doubtAt, err = span[0], p.doubt
 			}
 			spans = append(spans, span)
 		}
 	}
-	return spans, err
+	return spans, doubtAt, err
 }
 
 func (p pattern) spansIn(text []byte, joined *joinedLines) (spans [][]int) {
@@ -117,14 +131,14 @@ func (p pattern) spansIn(text []byte, joined *joinedLines) (spans [][]int) {
 	}
 	if isIn(p.anchor) {
 		// A pattern with a group hides only that.
-		for _, match := range p.FindAllSubmatchIndex(text, -1) {
+		for _, match := range p.compiled().FindAllSubmatchIndex(text, -1) {
 			if span := match[len(match)-2:]; p.isData == nil || !p.isData(text[span[0]:span[1]]) {
 				spans = append(spans, []int{span[0], span[1], match[0]})
 			}
 		}
 	}
 	if p.halves != nil && joined.of(text) && bytes.Contains(joined.text, p.anchor) {
-		for _, span := range p.FindAllIndex(joined.text, -1) {
+		for _, span := range p.compiled().FindAllIndex(joined.text, -1) {
 			spans = append(spans, []int{joined.origin(span[0]), joined.origin(span[1]-1) + 1})
 		}
 	}
@@ -149,7 +163,7 @@ func (c *Credential) Mask(text []byte) []byte {
 // held a value that may be a secret or may be data, so that neither form of it is right to pass.
 func (c *Credential) MaskSecrets(text []byte) error {
 	behind := c.secrets.subscription.catchUp()
-	spans, err := c.latest().find(text)
+	spans, _, err := c.latest().find(text)
 	for _, span := range spans {
 		overwrite(text[span[0]:span[1]])
 	}
@@ -206,12 +220,13 @@ func (c *Credential) CopyMasked(dst io.Writer, src io.Reader, buffer []byte) err
 			return err
 		}
 		latest := c.latest()
-		spans, err := latest.find(text)
-		if err != nil {
-			return err
-		}
+		spans, doubtAt, doubt := latest.find(text)
 		if readErr != io.EOF {
 			end = keepTogether(spans, min(latest.endOfSafe(text), latest.endOfJudged(text)))
+		}
+		// Bytes that are held are judged again with those that follow.
+		if doubt != nil && doubtAt < end {
+			return doubt
 		}
 		spans, owed = append(spans, []int{0, owed}), 0
 		for _, span := range spans {
@@ -231,4 +246,27 @@ func (c *Credential) CopyMasked(dst io.Writer, src io.Reader, buffer []byte) err
 		}
 		held = copy(buffer, text[end:])
 	}
+}
+
+var errFirstSecret = errors.New("the service got its first secret while this answer came, " +
+	"and the answer cannot be searched for it")
+
+// UntilFirstSecret is for an answer that is not searched, since the credential had no secret when it was asked for.
+// The reader that it returns fails before it would give a byte that was read after a secret had been sent.
+func (c *Credential) UntilFirstSecret(answer io.Reader) io.Reader { return untilFirstSecret{answer, c} }
+
+type untilFirstSecret struct {
+	answer     io.Reader
+	credential *Credential
+}
+
+func (r untilFirstSecret) Read(p []byte) (int, error) {
+	n, err := r.answer.Read(p)
+	if err := r.credential.secrets.subscription.catchUp(); err != nil {
+		return 0, err
+	}
+	if r.credential.latest().longest > 0 {
+		return 0, errFirstSecret
+	}
+	return n, err
 }

@@ -168,7 +168,7 @@ func TestTheEndOfAnEventIsNotHeldBack(t *testing.T) {
 	}
 }
 
-func TestOtherNodesTokensAreMasked(t *testing.T) {
+func TestWithoutWitnessesWhatLooksLikeATokenIsWithheld(t *testing.T) {
 	const header = "eyJhbGciOiJSUzI1NiJ9."
 	for _, c := range []struct{ own, quoted, want string }{
 		{"4eC39HqLyjWDarjt", `"Bearer Zr9Lx4Vb8Nc3Jd7Q"`, `"Bearer ****************"`},
@@ -183,10 +183,28 @@ func TestOtherNodesTokensAreMasked(t *testing.T) {
 		credential := must.Get((&Secrets{token: c.own}).credential(nil))
 		var got bytes.Buffer
 		src := iotest.OneByteReader(strings.NewReader(c.quoted))
-		must.Do(t, credential.CopyMasked(&got, src, make([]byte, credential.LongestSecret()+1)))
-		if got.String() != c.want {
-			t.Errorf("%s came as %s, want %s", c.quoted, &got, c.want)
+		err := credential.CopyMasked(&got, src, make([]byte, credential.LongestSecret()+1))
+		if !stopsBeforeAsterisks(got.String(), err, c.want) {
+			t.Errorf("%s came as %s (%v), want %s", c.quoted, &got, err, c.want)
 		}
+	}
+}
+
+// stopsBeforeAsterisks reports a copy that is whole if want has no asterisks, and otherwise failed before the first.
+func stopsBeforeAsterisks(got string, err error, want string) bool {
+	if before, _, hasSecret := strings.Cut(want, "*"); hasSecret {
+		return err != nil && strings.HasPrefix(before, got)
+	}
+	return err == nil && got == want
+}
+
+func TestWithoutWitnessesTheOwnTokenIsStillMasked(t *testing.T) {
+	credential := must.Get((&Secrets{token: "at_4eC39HqLyjWD"}).credential(nil))
+	var got bytes.Buffer
+	src := iotest.OneByteReader(strings.NewReader("It had Bearer at_4eC39HqLyjWD."))
+	must.Do(t, credential.CopyMasked(&got, src, make([]byte, credential.LongestSecret()+1)))
+	if got.String() != "It had Bearer ***************." {
+		t.Errorf("it came as %s", &got)
 	}
 }
 
@@ -237,8 +255,8 @@ func TestAReadsEndDoesNotChangeWhatATokenIsTakenFor(t *testing.T) {
 		for at := range len(quoted.text) {
 			var got bytes.Buffer
 			src := io.MultiReader(strings.NewReader(quoted.text[:at]), strings.NewReader(quoted.text[at:]))
-			must.Do(t, credential.CopyMasked(&got, src, make([]byte, credential.LongestSecret()+1+at)))
-			if got.String() != want {
+			err := credential.CopyMasked(&got, src, make([]byte, credential.LongestSecret()+1+at))
+			if !stopsBeforeAsterisks(got.String(), err, want) {
 				t.Errorf("divided at %d, it came as %s, want %s", at, &got, want)
 				break
 			}

@@ -4,16 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/oauth2"
 	"golang.org/x/oauth2/clientcredentials"
+
+	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
 const (
@@ -26,12 +30,22 @@ const (
 	// assumedLife is for a token that comes with no expiry.
 	assumedLife = time.Hour
 	maxToken    = 16 << 10
+	// A 401 brings no new token once the proxy has maxOwnTokens that are valid, or the service has maxLiveTokens.
+	// An agent that provokes 401s thus leaves room in the cluster's record for the tokens that are due.
+	maxOwnTokens, maxLiveTokens = 8, limits.AccessTokens / 4
 )
 
 var errNoToken = fmt.Errorf("%w: the proxy has no OAuth token for it, and the node's log says why", ErrNotSent)
 
 // grant is the state of the tokens for one set of OAuth settings. The Keeper's lock guards it.
 type grant struct {
+	settings map[string]string
+	// token is "" unless one may be sent. rejected is set when an upstream answers it with 401.
+	token    string
+	rejected *atomic.Bool
+	// refusal is why the cluster has refused to record the last token, or nil.
+	refusal error
+
 	renewAt, expiry, tried time.Time
 	// expiries has those of the tokens that may still be valid.
 	expiries []time.Time
@@ -39,7 +53,7 @@ type grant struct {
 	fetching chan struct{}
 	// brief is closed then too, or after renewalPatience.
 	brief chan struct{}
-	// untold is a token of which no peer has heard. The next try takes it, or unused ones would push out the used.
+	// untold is a token of which no peer has heard. The next try takes it, or unused ones would pile up.
 	untold *oauth2.Token
 }
 
@@ -48,26 +62,44 @@ func bearer(token string) entry { return entry{"Authorization", "Bearer " + toke
 // LacksToken reports that the file asks for an OAuth token, and none could be had. No request is then sent.
 func (s *Secrets) LacksToken() bool { return s.token == "" && s.file.settings[oauthURL] != "" }
 
-// renew begins to fetch a token if one is due. It returns what to wait for, unless the present one will do meanwhile.
-func (k *Keeper) renew() <-chan struct{} {
-	g, now := k.grant, time.Now()
-	if k.current.file.settings[oauthURL] == "" {
+// grantFor returns the one grant of a file's settings.
+func (k *Keeper) grantFor(f file) *grant {
+	if at := slices.IndexFunc(k.grants, func(g *grant) bool { return maps.Equal(g.settings, f.settings) }); at >= 0 {
+		return k.grants[at]
+	}
+	isSpent := func(g *grant) bool {
+		return g != k.grant && g.fetching == nil && time.Now().After(g.expiry) && time.Since(g.tried) > time.Minute
+	}
+	g := &grant{settings: f.settings}
+	k.grants = append(slices.DeleteFunc(k.grants, isSpent), g)
+	return g
+}
+
+// renew is renewGrant for the present file.
+func (k *Keeper) renew() <-chan struct{} { return k.renewGrant(k.grant, k.current) }
+
+// renewGrant begins to fetch a token with the secrets if one is due.
+// It returns what to wait for, unless the present one will do meanwhile.
+func (k *Keeper) renewGrant(g *grant, s *Secrets) <-chan struct{} {
+	now := time.Now()
+	if g.settings[oauthURL] == "" {
 		return nil
 	}
-	if k.current.token != "" && now.After(g.expiry) {
-		k.publish(k.current.file, "")
+	if g.token != "" && now.After(g.expiry) {
+		g.token = ""
+		k.publish(k.current.file)
 	}
-	// An agent that provokes 401s must not push a token that is still valid out of those that are masked.
 	g.expiries = slices.DeleteFunc(g.expiries, now.After)
-	usable := k.current.token != "" && (!k.current.rejected.Load() || len(g.expiries) >= maxFormerTokens)
+	hasRoom := len(g.expiries) < maxOwnTokens && len(k.live) < maxLiveTokens
+	usable := g.token != "" && (!g.rejected.Load() || !hasRoom)
 	if g.fetching == nil && (!usable || now.After(g.renewAt)) && now.Sub(g.tried) >= fetchEvery {
 		g.fetching, g.brief = make(chan struct{}), make(chan struct{})
-		go k.fetch(g, k.current, g.brief, g.untold)
+		go k.fetch(g, s, g.brief, g.untold)
 	}
 	switch {
 	case usable || g.fetching == nil:
 		return nil
-	case k.current.token != "":
+	case g.token != "":
 		return g.brief
 	}
 	return g.fetching
@@ -98,21 +130,18 @@ func (k *Keeper) fetch(g *grant, s *Secrets, brief chan struct{}, token *oauth2.
 	}
 	expiry := time.Now().Add(life)
 	k.live.add(token.AccessToken, time.Until(expiry.Add(tokenGrace)))
-	if g.untold = nil; !k.announce() || !k.recordToken(token.AccessToken, expiry) {
+	if g.untold = nil; !k.announce() || !k.recordToken(g, token.AccessToken, expiry) {
 		g.untold = token
 		return
 	}
-	if g != k.grant {
-		return // The file has changed meanwhile.
-	}
 	// The pause begins with the try, so that it cannot outlast a token that lives for a second.
 	g.tried, g.renewAt, g.expiry = began, began.Add(life/2), began.Add(life)
-	if token.AccessToken != k.current.token {
-		g.expiries = append(g.expiries, g.expiry)
+	if token.AccessToken != g.token {
+		g.token, g.rejected, g.expiries = token.AccessToken, new(atomic.Bool), append(g.expiries, g.expiry)
 	}
-	k.publish(k.current.file, token.AccessToken)
 	// An endpoint may give the same token again.
-	k.current.rejected.Store(false)
+	g.rejected.Store(false)
+	k.publish(k.current.file)
 }
 
 // fetchToken's error is fit for the log.

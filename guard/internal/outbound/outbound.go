@@ -100,16 +100,17 @@ func New(rawURL, credentialFile string, store Store, log *slog.Logger) (*Upstrea
 }
 
 // Check returns what is wrong with a credential file, as it is now, for the upstream at the URL.
-func Check(rawURL, credentialFile string) error {
+// If nothing is, it returns the hosts that the file names.
+func Check(rawURL, credentialFile string) (hosts []string, _ error) {
 	target, err := ParseURL(rawURL)
 	if err != nil || isPipe(credentialFile) {
-		return err
+		return nil, err
 	}
 	file, err := readFile(credentialFile)
 	if err == nil && target.User != nil && file.authorizes() {
-		return errTwoAuthorizations
+		return nil, errTwoAuthorizations
 	}
-	return err
+	return file.hosts, err
 }
 
 // NewWith checks the URL. A user and password in it become Basic authentication.

@@ -23,8 +23,6 @@ const (
 	valuesKey = "\nvalues"
 	// inUseKey has those of the values that the proxy sends.
 	inUseKey = "\nin use"
-	// maxLiveTokens bounds what is searched for in every answer.
-	maxLiveTokens = 32
 	// tokenGrace is how long proxies keep a token that has expired. The control group may still ask for it, since
 	// it recorded the token late, or its new leader's clock is behind.
 	tokenGrace = time.Minute
@@ -39,10 +37,10 @@ type liveTokens map[string]time.Time
 // note gives each token's remaining life, since clocks differ.
 func (k *Keeper) note() []byte {
 	// A header in doubt may be another node's name, and would withhold its answers.
-	isHeaderInDoubt := func(v value) bool { return !v.Secret && v.Name != inPath }
-	told := append(valuesOf(k.register.pinned), k.values()...)
+	isKeptBack := func(v value) bool { return v.entry().isHeaderInDoubt() && !k.records(v.entry()) }
+	told := append(valuesOf(k.register.pinned), slices.DeleteFunc(k.values(), isKeptBack)...)
 	lives := map[string]any{
-		valuesKey: slices.DeleteFunc(told, isHeaderInDoubt), inUseKey: valuesOf(k.inUse(k.current.file)),
+		valuesKey: told, inUseKey: valuesOf(k.inUse(k.current.file)),
 		rollKey: roll{From: k.id, Readers: k.recentReaders()},
 	}
 	for token, expiry := range k.live {
@@ -52,7 +50,7 @@ func (k *Keeper) note() []byte {
 	return text
 }
 
-// add reports whether it has kept a token that is new, or has a new life. Those that expire first make room.
+// add reports whether it has kept a token that is new, or has a new life. Only expired ones are dropped.
 func (l liveTokens) add(token string, life time.Duration) bool {
 	now := time.Now()
 	// A small gain may be only a note's time on its way, which must not keep a token going round for good.
@@ -61,11 +59,7 @@ func (l liveTokens) add(token string, life time.Duration) bool {
 	}
 	l[token] = now.Add(life)
 	maps.DeleteFunc(l, func(_ string, expiry time.Time) bool { return expiry.Before(now) })
-	if len(l) > maxLiveTokens {
-		delete(l, slices.MinFunc(slices.Collect(maps.Keys(l)), func(a, b string) int { return l[a].Compare(l[b]) }))
-	}
-	_, kept := l[token]
-	return kept
+	return true
 }
 
 // Hear takes a note from another proxy, and returns the answer. From then on its secrets are masked.
@@ -94,7 +88,7 @@ func (k *Keeper) learn(note []byte, wasTold bool) (isNews bool) {
 		isNews = k.live.add(token, life) || isNews
 	}
 	if isNews {
-		k.publish(k.current.file, k.current.token)
+		k.publish(k.current.file)
 	}
 	return isNews
 }
@@ -118,7 +112,7 @@ func (k *Keeper) learnValues(values []value) (isNews bool) {
 	var excess []entry
 	for _, v := range values {
 		switch {
-		case slices.Contains(k.values(), v):
+		case slices.Contains(k.values(), v), slices.Contains(k.register.pinned, v.entry()):
 		case len(k.formerValues) < maxFormerValues:
 			k.formerValues, isNews = append(k.formerValues, v.entry()), true
 		default:
@@ -147,7 +141,7 @@ func (k *Keeper) tell() (all bool) {
 	}
 	if k.heard && k.uninformed {
 		k.uninformed = false
-		k.publish(k.current.file, k.current.token)
+		k.publish(k.current.file)
 	}
 	if !all {
 		k.tellAt = time.Now().Add(tellAgain)

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/crypto/argon2"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -32,6 +34,8 @@ var (
 	errLacking = reason.Unavailable.Errorf("the upstream has been sent a secret that this proxy or gateway does not " +
 		`know, and so could not mask. The service's owner must add "secret = THAT SECRET" to its credential file, ` +
 		"or end that secret at the upstream and run `rootfence service end-secrets`")
+	errFull = reason.Unavailable.Errorf("the service has used %d secrets, and no more can be masked. Its owner "+
+		"must end the former ones at the upstream, and run `rootfence service end-secrets`", limits.UpstreamSecrets)
 )
 
 // NoteFunc is guard.Guard.NoteSecrets.
@@ -46,8 +50,13 @@ const (
 	// unkept means that the cluster records nothing, as before version 6.
 	unkept
 	lacking
+	// full means that the record has no room for a secret that the keeper wants to send.
+	full
 	complete
 )
+
+// problem returns what only the service's owner may be able to mend, or nil.
+func (s standing) problem() error { return map[standing]error{lacking: errLacking, full: errFull}[s] }
 
 // register is a keeper's view of the cluster's record. It needs the keeper's lock.
 type register struct {
@@ -58,6 +67,11 @@ type register struct {
 	servedSalt []byte
 	// pinned has the secrets that are recorded. They are masked, stored and told for as long as that lasts.
 	pinned []entry
+	// lent has the secrets that a question about a permit waits to send. The next comparison records them.
+	lent []entry
+	// version is the cluster's, or 0 before version 7. hasTokens says that the record has OAuth tokens.
+	version   topology.Version
+	hasTokens bool
 	// askedAt is when the last comparison ended. asking is closed when the one under way does.
 	askedAt time.Time
 	asking  chan struct{}
@@ -72,7 +86,7 @@ func (k *Keeper) NoteWith(note NoteFunc) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.register.note = note
-	k.publish(k.current.file, k.current.token)
+	k.publish(k.current.file)
 }
 
 // Problem returns the doubt that only the service's owner may be able to end, or nil. It does not wait.
@@ -86,10 +100,12 @@ func (k *Keeper) Problem() error {
 	}
 	switch s := k.current.subscription; {
 	case idle >= time.Minute:
-	case k.register.standing == lacking:
-		return errLacking
+	case k.register.standing.problem() != nil:
+		return k.register.standing.problem()
 	case s != nil && s.lacksToken.Load():
 		return errLacksToken
+	default:
+		return k.grant.refusal
 	}
 	return nil
 }
@@ -103,18 +119,26 @@ func (k *Keeper) doubtWith(f file) error {
 		return nil
 	case r.standing == lacking:
 		return errLacking
+	case r.standing == full && k.hasUnrecorded(f):
+		return errFull
 	case r.standing == unasked || k.hasUnrecorded(f):
 		return errUnrecorded
 	}
 	return nil
 }
 
-// recordable leaves out what is not masked once it is replaced, and a header in doubt, which may be a node's name.
-func recordable(entries ...[]entry) []entry {
-	return slices.DeleteFunc(slices.Concat(entries...), func(e entry) bool {
-		return len(e.text()) < minSecret || e.kind != secret && e.name != inPath
-	})
+// records is false for what is not masked once it is replaced. Before cluster version 7 it is false for a header in
+// doubt too, which running proxies of release 0.6.0 would take for a secret that they lack.
+func (k *Keeper) records(e entry) bool {
+	return len(e.text()) >= minSecret && e.kind != public &&
+		(!e.isHeaderInDoubt() || k.register.version >= topology.SeventhVersion)
 }
+
+func (k *Keeper) recordable(entries ...[]entry) []entry {
+	return slices.DeleteFunc(slices.Concat(entries...), func(e entry) bool { return !k.records(e) })
+}
+
+func (e entry) isHeaderInDoubt() bool { return e.kind == unmarked && e.name != inPath }
 
 // text is what a fingerprint stands for, so that `secret = KEY` supplies "Bearer KEY".
 // Basic stays, since only that word has the password inside masked too.
@@ -126,20 +150,19 @@ func (e entry) text() string {
 }
 
 // inUse returns the secrets that are sent with a file.
-func (k *Keeper) inUse(f file) []entry {
-	f.marked = nil
-	return recordable(f.hidden(), k.inURL)
-}
+func (k *Keeper) inUse(f file) []entry { return k.recordable(f.sent(), k.inURL) }
 
-func (k *Keeper) hasUnrecorded(f file) bool {
-	return slices.ContainsFunc(k.inUse(f), func(e entry) bool { return !slices.Contains(k.register.pinned, e) })
+func (k *Keeper) hasUnrecorded(f file) bool { return k.register.lacksAny(k.inUse(f)) }
+
+func (r *register) lacksAny(entries []entry) bool {
+	return slices.ContainsFunc(entries, func(e entry) bool { return !slices.Contains(r.pinned, e) })
 }
 
 // noteIfDue begins a comparison in the background. It returns a channel if requests should wait for that.
 func (k *Keeper) noteIfDue() <-chan struct{} {
 	r := &k.register
 	age := time.Since(r.askedAt)
-	isUnsettled := k.current.doubt != nil && r.standing != lacking
+	isUnsettled := k.current.doubt != nil && r.standing.problem() == nil
 	if r.note != nil && r.asking == nil && (age >= noteEvery || isUnsettled) {
 		done := make(chan struct{})
 		r.asking = done
@@ -147,9 +170,9 @@ func (k *Keeper) noteIfDue() <-chan struct{} {
 			defer close(done)
 			k.mu.Lock()
 			defer k.mu.Unlock()
-			// Those who wait must not be refused for a file that has changed meanwhile.
-			file := k.current.file
-			if k.compare(); !file.equal(k.current.file) {
+			// Those who wait must not be refused for a file or a cluster's version that has changed meanwhile.
+			file, version := k.current.file, r.version
+			if k.compare(); !file.equal(k.current.file) || version != r.version && k.hasUnrecorded(file) {
 				k.compare()
 			}
 			r.askedAt, r.asking = time.Now(), nil
@@ -167,7 +190,7 @@ func (k *Keeper) compare() {
 	r := &k.register
 	before, pinnedBefore := r.standing, slices.Clone(r.pinned)
 	if r.salt == nil {
-		k.ask()
+		k.ask(nil)
 	}
 	if r.salt != nil {
 		if k.uninformed {
@@ -175,44 +198,43 @@ func (k *Keeper) compare() {
 		}
 		k.record()
 	}
-	if r.standing == lacking && before != lacking {
-		k.log.Error("agents' requests are refused", "err", errLacking)
+	if err := r.standing.problem(); err != nil && before != r.standing {
+		k.log.Error("agents' requests are refused", "err", err)
 	}
 	//nolint:errorlint // No doubt is wrapped.
 	if k.doubtWith(k.current.file) != k.current.doubt || !slices.Equal(r.pinned, pinnedBefore) {
-		k.publish(k.current.file, k.current.token)
+		k.publish(k.current.file)
 		k.remember()
 	}
 }
 
 // record has the secrets in use recorded, which lets them be sent. So the peers are told of them first.
 func (k *Keeper) record() {
-	if f := k.current.file; k.hasUnrecorded(f) {
+	lent := k.register.lent
+	k.register.lent = nil
+	if f := k.current.file; k.hasUnrecorded(f) || k.register.lacksAny(lent) {
 		// A secret must outlast this process before any other needs it.
 		k.remember()
 		if !k.announce() || !f.equal(k.current.file) {
 			return
 		}
 	}
-	if missing := k.ask(); missing && k.peers != nil {
+	if missing := k.ask(lent); missing && k.peers != nil {
 		k.tell()
-		k.ask()
+		k.ask(lent)
 	}
 }
 
 // ask makes one call, and reports whether a recorded secret is missing.
-func (k *Keeper) ask() (missing bool) {
+func (k *Keeper) ask(lent []entry) (missing bool) {
 	r, f := &k.register, k.current.file
-	inUse, former := k.inUse(f), recordable(f.marked, k.formerValues, r.pinned, k.heardValues)
-	var open []entry
-	for _, e := range f.marked {
-		if e.kind == public {
-			open = append(open, e)
-		}
-	}
+	inUse := append(k.inUse(f), lent...)
+	former := slices.Concat(k.recordable(f.marked, k.formerValues), r.pinned, k.recordable(k.heardValues))
+	open := f.public()
 	note, isNews := r.note, k.isEndpoint && k.hasUnrecorded(f)
 	k.mu.Unlock()
 	request := r.request(inUse, former, open)
+	request.Temporary = f.settings[awsSession] != ""
 	ctx, cancel := context.WithTimeout(context.Background(), noteTimeout)
 	answer, err := note(ctx, request)
 	cancel()
@@ -221,6 +243,9 @@ func (k *Keeper) ask() (missing bool) {
 		time.Sleep(newsWait - time.Duration(answer.RecordedForMs)*time.Millisecond)
 	}
 	k.mu.Lock()
+	if err == nil {
+		r.version, r.hasTokens = max(r.version, topology.Version(answer.ClusterVersion)), answer.HasAccessTokens
+	}
 	switch {
 	case err != nil:
 		k.complaints.Do(func() { k.log.Warn("the cluster did not say which secrets to mask", "err", err) })
@@ -237,10 +262,11 @@ func (k *Keeper) ask() (missing bool) {
 		}), nil, len(inUse)+len(former))
 		if r.standing = complete; answer.Missing > 0 {
 			r.standing = lacking
-		} else {
-			r.servedSalt = r.salt
+			return true
 		}
-		return answer.Missing > 0
+		if r.servedSalt = r.salt; answer.Full {
+			r.standing = full
+		}
 	}
 	return false
 }

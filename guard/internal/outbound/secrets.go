@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -110,9 +111,12 @@ func hasMixedRun(text string, length int) bool {
 	})
 }
 
-// hideTokensLike hides the OAuth tokens that other nodes have, which an upstream may quote from earlier requests.
-// This node may not have been told of one, so it also goes by what they share with its own.
-func (c *Credential) hideTokensLike(token string) {
+var errLikeToken = errors.New("it has text that looks like the OAuth token of another proxy, and may be data; " +
+	"the program that runs this proxy must give it Peers and Witnesses")
+
+// doubtTokensLike is for a proxy without witnesses, which may not have been told of another proxy's OAuth token.
+// Text that resembles its own token may be such a one, or may be data.
+func (c *Credential) doubtTokensLike(token string) {
 	const (
 		// letter is a character of a token, which may be escaped.
 		letter                          = `(?:[\w.~+/=-]|\\+/|\\+u00[[:xdigit:]]{2}|%[[:xdigit:]]{2})`
@@ -120,7 +124,7 @@ func (c *Credential) hideTokensLike(token string) {
 		maxRepeat, maxPrefix, minSerial = 200, 12, 8
 	)
 	add := func(anchor, expression string) {
-		c.hidden = append(c.hidden, pattern{Regexp: regexp.MustCompile(expression), anchor: []byte(anchor)})
+		c.hidden = append(c.hidden, newPattern(expression, anchor, errLikeToken))
 	}
 	atLeast := func(n int) string { return fmt.Sprintf("%s{%d,}", letter, min(n*3/4, maxRepeat)) }
 	add("earer", `[Bb]earer`+space+`(`+atLeast(len(token))+`)`)

@@ -77,7 +77,7 @@ func (k *Keeper) Recall(store Store) error {
 	}
 	maps.Copy(k.live, s.Tokens)
 	k.uninformed = s.Uninformed && k.peers != nil
-	k.publish(file{}, "")
+	k.publish(file{})
 	return nil
 }
 

@@ -3,6 +3,8 @@ package outbound
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -25,22 +27,38 @@ func fingerprintOfToken(token string) []byte {
 	return sum[:16]
 }
 
+// fingerprintOfClient stands for an OAuth client at one API, which may quote any of the client's tokens.
+func (k *Keeper) fingerprintOfClient(g *grant) []byte {
+	parts := []string{g.settings[oauthURL], g.settings[oauthID], g.settings[oauthAudience], Address(&k.upstream)}
+	sum := sha256.Sum256(fmt.Appendf(nil, "rootfence OAuth client\n%q", parts))
+	return sum[:16]
+}
+
+// isRefusal reports an answer of the control group that another try would get too.
+func isRefusal(err error) bool {
+	return errors.Is(err, reason.Forbidden) || errors.Is(err, reason.TooLarge)
+}
+
 func (k *Keeper) recordsTokens() bool {
 	return k.register.note != nil && k.current.subscription != nil && !k.isEndpoint
 }
 
 // recordToken follows a token's announcement, so that no proxy is asked for a text that only this one has.
 // It reports whether the token may be sent, and gives up the lock meanwhile.
-func (k *Keeper) recordToken(token string, expiry time.Time) bool {
+func (k *Keeper) recordToken(g *grant, token string, expiry time.Time) bool {
 	if !k.recordsTokens() {
 		return true
 	}
-	k.publish(k.current.file, k.current.token)
+	k.publish(k.current.file)
 	k.save() // It must outlast this process too.
 	ctx, cancel := context.WithTimeout(context.Background(), newsTimeout)
 	defer cancel()
-	life := time.Until(expiry)
-	_, err := k.noteTokens(ctx, &apiv1.AccessTokens{Next: fingerprintOfToken(token), LifeMs: life.Milliseconds()})
+	_, err := k.noteTokens(ctx, &apiv1.AccessTokens{
+		Next: fingerprintOfToken(token), LifeMs: time.Until(expiry).Milliseconds(), Client: k.fingerprintOfClient(g),
+	})
+	if g.refusal = nil; isRefusal(err) {
+		g.refusal = err
+	}
 	if err != nil {
 		k.complaints.Do(func() { k.log.Warn("the cluster did not record a new OAuth token", "err", err) })
 	}
@@ -50,7 +68,8 @@ func (k *Keeper) recordToken(token string, expiry time.Time) bool {
 // confirmTokens returns nil if the keeper has every token that is recorded. It gives up the lock meanwhile.
 // A service without OAuth does not need the control group for its answers.
 func (k *Keeper) confirmTokens(ctx context.Context) error {
-	if !k.recordsTokens() || k.current.file.settings[oauthURL] == "" && len(k.live) == 0 {
+	hasMetOAuth := k.current.file.settings[oauthURL] != "" || len(k.live) > 0 || k.register.hasTokens
+	if !k.recordsTokens() || !hasMetOAuth {
 		return nil
 	}
 	for hasAskedPeers := false; ; hasAskedPeers = true {
@@ -75,7 +94,7 @@ func (k *Keeper) noteTokens(ctx context.Context, tokens *apiv1.AccessTokens) (mi
 	defer k.mu.Lock()
 	for failures := 1; ; failures++ {
 		answer, err := note(ctx, &apiv1.NoteSecretsRequest{AccessTokens: tokens})
-		if err == nil || !pause.For(ctx, backoff.Delay(failures)) {
+		if err == nil || isRefusal(err) || !pause.For(ctx, backoff.Delay(failures)) {
 			return answer.GetMissing(), err
 		}
 	}

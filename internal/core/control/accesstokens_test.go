@@ -1,10 +1,12 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/test/must"
@@ -39,5 +41,70 @@ func TestATokenIsRecordedUntilItExpiresOrIsEnded(t *testing.T) {
 	must.Get(d.endSecrets("crm"))
 	if got := missing(9, &apiv1.AccessTokens{}); got != 0 {
 		t.Errorf("%d are missing after their end", got)
+	}
+}
+
+// recordToken records one with a life of 10 ms.
+func (d *draft) recordToken(service string, number int, client []byte, atMs int64) error {
+	tokens := &apiv1.AccessTokens{Next: fmt.Appendf(nil, "%016d", number), LifeMs: 10, Client: client}
+	note := &pb.NoteSecrets{Service: service, Request: &apiv1.NoteSecretsRequest{AccessTokens: tokens}}
+	_, changed, err := noteAccessTokens(d.ControlState, note, time.UnixMilli(atMs))
+	if err == nil {
+		d.setUpstreamSecrets(changed)
+	}
+	return err
+}
+
+func TestAFullRecordRefusesANewTokenAndDropsNone(t *testing.T) {
+	d := &draft{ControlState: withProxy(t, topology.SeventhVersion)}
+	for n := range limits.AccessTokens {
+		must.Do(t, d.recordToken("crm", n, nil, 0))
+	}
+	err := d.recordToken("crm", -1, nil, 9)
+	if kept := len(findUpstreamSecrets(d.ControlState, "crm").AccessTokens); err == nil || kept != limits.AccessTokens {
+		t.Errorf("one more got %v, and %d are kept", err, kept)
+	}
+	must.Do(t, d.recordToken("crm", -1, nil, 10))
+}
+
+func TestAnOAuthClientHasValidTokensAtOneServiceOnly(t *testing.T) {
+	d, clients := &draft{ControlState: withProxy(t, topology.SeventhVersion)}, fingerprintsOf("ab")
+	must.Do(t, d.recordToken("crm", 1, clients[0], 0))
+	must.Do(t, d.recordToken("crm", 2, clients[0], 0))
+	must.Do(t, d.recordToken("billing", 3, clients[1], 0))
+	if d.recordToken("billing", 4, clients[0], 9) == nil {
+		t.Error("two services have tokens of one client")
+	}
+	must.Do(t, d.recordToken("billing", 4, clients[0], 10))
+}
+
+func TestTheRecordOfTokensStaysAsItWasBeforeVersion7(t *testing.T) {
+	d := &draft{ControlState: withProxy(t, topology.SixthVersion)}
+	for n := range 2 * maxUpstreamSecrets {
+		must.Do(t, d.recordToken("crm", n, fingerprintsOf("a")[0], 0))
+	}
+	kept := findUpstreamSecrets(d.ControlState, "crm").AccessTokens
+	if len(kept) != maxUpstreamSecrets || kept[0].Client != nil {
+		t.Errorf("the record is %v", kept)
+	}
+}
+
+func TestAFullRecordRefusesANewSecretAndDropsNone(t *testing.T) {
+	d := &draft{ControlState: withProxy(t, topology.SeventhVersion)}
+	note := &pb.NoteSecrets{Service: "crm", Request: &apiv1.NoteSecretsRequest{}}
+	ask := func() *apiv1.NoteSecretsResponse {
+		answer, changed, err := NoteSecrets(d.ControlState, note)
+		if must.Do(t, err); changed != nil {
+			d.setUpstreamSecrets(changed)
+		}
+		return answer
+	}
+	r := note.Request
+	r.Salt = ask().Salt
+	for n := 1; n <= limits.UpstreamSecrets+1; n++ {
+		r.Former, r.InUse = append(r.Former, r.InUse...), [][]byte{fmt.Appendf(nil, "%016d", n)}
+		if got := ask(); len(got.Recorded) != min(n, limits.UpstreamSecrets) || got.Full != (n > limits.UpstreamSecrets) {
+			t.Fatalf("with secret %d, %d are recorded, and full is %v", n, len(got.Recorded), got.Full)
+		}
 	}
 }

@@ -85,6 +85,9 @@ func (d *draft) edit(change *pb.ChangeControl) (*apiv1.AuditEvent, error) {
 	case *pb.ChangeControl_Declare:
 		return d.declare(c.Declare)
 	case *pb.ChangeControl_SetService:
+		if err := checkTried(d.ControlState, c.SetService, change.Tried); err != nil {
+			return nil, err
+		}
 		return d.setHeldService(c.SetService, change.HoldId)
 	case *pb.ChangeControl_Hold:
 		return d.hold(c.Hold)

@@ -9,7 +9,6 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/reason"
 )
 
 // A header that the proxy leaves out may come to count only while the service has had no request.
@@ -47,8 +46,7 @@ func (d *draft) setHeldService(request *apiv1.SetServiceRequest, id string) (*ap
 		return nil, err
 	}
 	if id != "" && FindHold(d.ControlState, request.Service) != id {
-		return nil, reason.Unavailable.Errorf("nothing was set, since another change of the service came between; " +
-			"try again")
+		return nil, errCameBetween
 	}
 	d.endHold(request.Service)
 	return event, nil

@@ -26,6 +26,31 @@ func FindSettings(state *pb.ControlState, service string) *apiv1.ProxySettings {
 	return find(state.Settings, func(s *pb.ServiceSettings) bool { return s.Service == service }).GetSettings()
 }
 
+// RouteAfter returns the upstream, the resolver and the credential file that a request would leave its service with.
+func RouteAfter(state *pb.ControlState, request *apiv1.SetServiceRequest) (*apiv1.ProxySettings, error) {
+	d := &draft{ControlState: proto.CloneOf(state)}
+	_, err := d.setService(request)
+	after := FindSettings(d.ControlState, request.GetService())
+	return &apiv1.ProxySettings{
+		Upstream: after.GetUpstream(), Resolver: after.GetResolver(), CredentialFile: after.GetCredentialFile(),
+	}, err
+}
+
+// checkTried keeps two changes, of which each was tried alone, from together sending a credential to another host.
+func checkTried(state *pb.ControlState, request *apiv1.SetServiceRequest, tried *apiv1.ProxySettings) error {
+	if tried == nil {
+		return nil
+	}
+	route, err := RouteAfter(state, request)
+	if err == nil && !proto.Equal(route, tried) {
+		return errCameBetween
+	}
+	return err
+}
+
+var errCameBetween = reason.Unavailable.Errorf("nothing was set, since another change of the service came between; " +
+	"try again")
+
 // setService takes values that the asking node has checked, since only the proxy's code knows which it can use.
 func (d *draft) setService(request *apiv1.SetServiceRequest) (*apiv1.AuditEvent, error) {
 	name := request.GetService()

@@ -21,7 +21,8 @@ import (
 // See journal/upstream-secret-fingerprints.md.
 
 const (
-	// maxUpstreamSecrets bounds a service's record, since each secret is searched for in every answer.
+	// maxUpstreamSecrets is how far former secrets and temporary keys fill a service's record.
+	// Before cluster version 7 it bounds the whole record.
 	maxUpstreamSecrets = 24
 	// maxOffered bounds the fingerprints of one request.
 	maxOffered      = 512
@@ -36,11 +37,11 @@ func hasFingerprint(list [][]byte, one []byte) bool {
 	return slices.ContainsFunc(list, func(other []byte) bool { return bytes.Equal(other, one) })
 }
 
-func checkFingerprints(offered [][]byte) error {
+func checkFingerprints(offered [][]byte, most int) error {
 	if slices.ContainsFunc(offered, func(f []byte) bool { return len(f) != fingerprintSize }) {
 		return reason.Invalid.Errorf("a fingerprint has another length; send %d bytes", fingerprintSize)
 	}
-	return limits.Count("fingerprints", len(offered), maxOffered)
+	return limits.Count("fingerprints", len(offered), most)
 }
 
 // OnlyAsks reports a note that records nothing.
@@ -53,7 +54,8 @@ func OnlyAsks(r *apiv1.NoteSecretsRequest) bool {
 func NoteSecrets(
 	state *pb.ControlState, note *pb.NoteSecrets,
 ) (*apiv1.NoteSecretsResponse, *pb.UpstreamSecrets, error) {
-	if (&draft{ControlState: state}).clusterVersion() < topology.SixthVersion {
+	version := (&draft{ControlState: state}).clusterVersion()
+	if version < topology.SixthVersion {
 		return &apiv1.NoteSecretsResponse{}, nil, nil
 	}
 	record, r := findUpstreamSecrets(state, note.Service), note.Request
@@ -62,11 +64,14 @@ func NoteSecrets(
 		salt = new(sha256.Sum256(fmt.Appendf(nil, "upstream secrets %s %s", state.Map.ClusterId, note.Service)))[:]
 	}
 	answer := &apiv1.NoteSecretsResponse{Salt: salt}
+	if version >= topology.SeventhVersion {
+		answer.ClusterVersion, answer.HasAccessTokens = uint32(version), len(record.GetAccessTokens()) > 0
+	}
 	if !bytes.Equal(r.GetSalt(), salt) {
 		return answer, nil, nil
 	}
 	offered := slices.Concat(r.InUse, r.Former, r.Public)
-	if err := checkFingerprints(offered); err != nil {
+	if err := checkFingerprints(offered, maxOffered); err != nil {
 		return nil, nil, err
 	}
 	recorded := record.GetFingerprints()
@@ -77,7 +82,9 @@ func NoteSecrets(
 	}
 	// A caller that lacks one will send nothing, so its own secret must not stop those that serve.
 	var changed *pb.UpstreamSecrets
-	if next := withSecrets(record, r); answer.Missing == 0 && !slices.EqualFunc(next, recorded, bytes.Equal) {
+	next := withSecrets(record, r, version)
+	answer.Full = version >= topology.SeventhVersion && len(next) > max(limits.UpstreamSecrets, len(recorded))
+	if answer.Missing == 0 && !answer.Full && !slices.EqualFunc(next, recorded, bytes.Equal) {
 		changed = &pb.UpstreamSecrets{
 			Service: note.Service, Fingerprints: next, FormersEnded: record.GetFormersEnded(), Salt: salt,
 			AccessTokens: record.GetAccessTokens(),
@@ -88,18 +95,23 @@ func NoteSecrets(
 	return answer, changed, nil
 }
 
-// withSecrets returns a record's fingerprints with those of a request. Only one that is in use pushes another out.
-func withSecrets(record *pb.UpstreamSecrets, r *apiv1.NoteSecretsRequest) (next [][]byte) {
+// withSecrets returns a record's fingerprints with those of a request.
+func withSecrets(record *pb.UpstreamSecrets, r *apiv1.NoteSecretsRequest, version topology.Version) (next [][]byte) {
 	recorded := record.GetFingerprints()
 	candidates := recorded
-	if slices.ContainsFunc(r.InUse, func(f []byte) bool { return !hasFingerprint(recorded, f) }) {
+	added := slices.DeleteFunc(slices.Clone(r.InUse), func(f []byte) bool { return hasFingerprint(recorded, f) })
+	if len(added) > 0 {
 		candidates = slices.Concat(r.InUse, recorded)
+	}
+	room := max(maxUpstreamSecrets, len(r.InUse), len(recorded))
+	if version >= topology.SeventhVersion && !r.Temporary {
+		room = max(room, len(recorded)+len(added))
 	}
 	if !record.GetFormersEnded() {
 		candidates = slices.Concat(candidates, r.Former)
 	}
 	for _, f := range candidates {
-		if len(next) < max(maxUpstreamSecrets, len(r.InUse), len(recorded)) && !hasFingerprint(next, f) {
+		if len(next) < room && !hasFingerprint(next, f) {
 			next = append(next, f)
 		}
 	}

@@ -29,14 +29,15 @@ func (s *Server) SetService(ctx context.Context, request *apiv1.SetServiceReques
 	if err := httpguard.CheckSettings(request.Settings); err != nil {
 		return nil, reason.Invalid.Errorf("%v", err)
 	}
-	if err := s.trySettings(ctx, request); err != nil {
+	tried, err := s.trySettings(ctx, request)
+	if err != nil {
 		return nil, err
 	}
 	counted, err := s.checkLists(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	change := &pb.ChangeControl{Change: &pb.ChangeControl_SetService{SetService: request}}
+	change := &pb.ChangeControl{Change: &pb.ChangeControl_SetService{SetService: request}, Tried: tried}
 	if counted != "" {
 		change.HoldId = rand.Text()
 		defer s.endHold(ctx, request.Service, change.HoldId)
@@ -81,18 +82,25 @@ func (s *Server) Declare(ctx context.Context, request *apiv1.DeclareRequest) (*a
 }
 
 // trySettings refuses what only the nodes can find wrong, such as a credential file, before any request depends on it.
-func (s *Server) trySettings(ctx context.Context, request *apiv1.SetServiceRequest) error {
-	given, before := request.Settings, control.FindSettings(s.config.Cache.State(), request.Service)
-	decides := given.GetResolver() != "" || given.GetJobs() != nil
-	changesFile := given.GetCredentialFile() != "" || request.Replace
-	if !decides && !changesFile && given.GetUpstream() == "" {
-		return nil
+// It returns what they have tried, or nil.
+func (s *Server) trySettings(ctx context.Context, request *apiv1.SetServiceRequest) (*apiv1.ProxySettings, error) {
+	if !changesRoute(request) && request.Settings.GetJobs() == nil {
+		return nil, nil //nolint:nilnil // There is nothing to try.
 	}
-	trial := &apiv1.ProxySettings{}
-	if !request.Replace {
-		trial.Upstream = before.GetUpstream()
+	trial, err := control.RouteAfter(s.config.Cache.State(), request)
+	if err != nil {
+		return nil, err
 	}
-	proto.Merge(trial, given)
+	return trial, s.tryRoute(ctx, request, trial)
+}
+
+// changesRoute reports a request that may change which host gets which credential.
+func changesRoute(request *apiv1.SetServiceRequest) bool {
+	given := request.Settings
+	return request.Replace || given.GetUpstream() != "" || given.GetResolver() != "" || given.GetCredentialFile() != ""
+}
+
+func (s *Server) tryRoute(ctx context.Context, request *apiv1.SetServiceRequest, trial *apiv1.ProxySettings) error {
 	answers, err := s.askProxies(ctx, request.Service, trial)
 	if err != nil {
 		return err
@@ -100,7 +108,7 @@ func (s *Server) trySettings(ctx context.Context, request *apiv1.SetServiceReque
 	if err := s.checkNotEdited(request.Service, answers); err != nil && trial.Upstream == "" {
 		return err
 	}
-	if err := checkCredentialStays(s.config.Cache.State(), request, answers); err != nil || !changesFile {
+	if err := checkCredentialStays(s.config.Cache.State(), request, answers); err != nil || !changesRoute(request) {
 		return err
 	}
 	var nodes []topology.NodeID

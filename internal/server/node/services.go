@@ -118,13 +118,15 @@ func (n *node) beginServiceCall(service string) bool {
 func (n *node) serveService(ctx context.Context, own *port.Port, name string) {
 	hosted := n.services.Get(name)
 	effects := guard.NewInNode(n.front.Sink(name), n.log, n.lock, hosted.Place())
+	// A proxy has its secrets recorded only once it has a handler, and its resolver sends them too.
+	handler := hosted.HTTP(effects)
 	if resolver := hosted.Resolver; resolver != nil {
 		defer start(func(ctx context.Context) { effects.RunResolver(ctx, resolver) })()
 	}
 	if own == nil {
 		<-ctx.Done()
 	} else {
-		n.serveHandler(ctx, own, name, hosted.HTTP(effects))
+		n.serveHandler(ctx, own, name, handler)
 	}
 	settling, cancel := context.WithTimeout(context.WithoutCancel(ctx), port.DrainTimeout)
 	defer cancel()

@@ -1175,6 +1175,9 @@ type ChangeControl struct {
 	Change isChangeControl_Change `protobuf_oneof:"change"`
 	// When set, a change of a service is refused unless the service still has this hold.
 	HoldId string `protobuf:"bytes,152,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
+	// When set, a change of a service is refused unless it leaves this upstream, resolver and credential file,
+	// which the nodes have tried together.
+	Tried *apiv1.ProxySettings `protobuf:"bytes,153,opt,name=tried,proto3" json:"tried,omitempty"`
 	// When set, a change of the map is refused unless the map still has this version, which the sender checked it against.
 	MapVersion uint64 `protobuf:"varint,9,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// From version 6, in place of the secret. Only an authority node may send it.
@@ -1459,6 +1462,13 @@ func (x *ChangeControl) GetHoldId() string {
 		return x.HoldId
 	}
 	return ""
+}
+
+func (x *ChangeControl) GetTried() *apiv1.ProxySettings {
+	if x != nil {
+		return x.Tried
+	}
+	return nil
 }
 
 func (x *ChangeControl) GetMapVersion() uint64 {
@@ -2642,7 +2652,7 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\fWatchControl\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x125\n" +
-	"\x04edge\x18\x03 \x01(\v2!.rootfence.internal.v1.EdgeHolderR\x04edge\"\x90\x0f\n" +
+	"\x04edge\x18\x03 \x01(\v2!.rootfence.internal.v1.EdgeHolderR\x04edge\"\xc4\x0f\n" +
 	"\rChangeControl\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x129\n" +
 	"\badd_node\x18\x02 \x01(\v2\x1c.rootfence.v1.AddNodeRequestH\x00R\aaddNode\x12E\n" +
@@ -2679,7 +2689,8 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\vset_service\x18\x96\x01 \x01(\v2\x1f.rootfence.v1.SetServiceRequestH\x00R\n" +
 	"setService\x129\n" +
 	"\x04hold\x18\x97\x01 \x01(\v2\".rootfence.internal.v1.ServiceHoldH\x00R\x04hold\x12\x18\n" +
-	"\ahold_id\x18\x98\x01 \x01(\tR\x06holdId\x12\x1f\n" +
+	"\ahold_id\x18\x98\x01 \x01(\tR\x06holdId\x122\n" +
+	"\x05tried\x18\x99\x01 \x01(\v2\x1b.rootfence.v1.ProxySettingsR\x05tried\x12\x1f\n" +
 	"\vmap_version\x18\t \x01(\x04R\n" +
 	"mapVersion\x12D\n" +
 	"\boperator\x18\xda\x04 \x01(\v2'.rootfence.internal.v1.VerifiedOperatorR\boperator\x12\x1c\n" +
@@ -2897,34 +2908,35 @@ var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	64, // 43: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
 	65, // 44: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
 	5,  // 45: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
-	18, // 46: rootfence.internal.v1.ChangeControl.operator:type_name -> rootfence.internal.v1.VerifiedOperator
-	38, // 47: rootfence.internal.v1.VerifiedOperator.trust:type_name -> rootfence.v1.Trust
-	22, // 48: rootfence.internal.v1.Repair.moves:type_name -> rootfence.internal.v1.RepairMove
-	21, // 49: rootfence.internal.v1.Repair.standbys:type_name -> rootfence.internal.v1.SetStandbys
-	66, // 50: rootfence.internal.v1.SetStandbys.standbys:type_name -> rootfence.v1.Standby
-	0,  // 51: rootfence.internal.v1.RepairMove.kind:type_name -> rootfence.internal.v1.RepairMove.Kind
-	67, // 52: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	1,  // 53: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	67, // 54: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	68, // 55: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
-	67, // 56: rootfence.internal.v1.ControlEntry.moves:type_name -> rootfence.v1.AuditEvent
-	1,  // 57: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	69, // 58: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	14, // 59: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	30, // 60: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
-	13, // 61: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
-	29, // 62: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
-	28, // 63: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
-	27, // 64: rootfence.internal.v1.Probe.drain:type_name -> rootfence.internal.v1.Drain
-	70, // 65: rootfence.internal.v1.Probe.top_request:type_name -> rootfence.v1.GetTopRequest
-	71, // 66: rootfence.internal.v1.Probe.top:type_name -> rootfence.v1.Top
-	72, // 67: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
-	32, // 68: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	41, // 46: rootfence.internal.v1.ChangeControl.tried:type_name -> rootfence.v1.ProxySettings
+	18, // 47: rootfence.internal.v1.ChangeControl.operator:type_name -> rootfence.internal.v1.VerifiedOperator
+	38, // 48: rootfence.internal.v1.VerifiedOperator.trust:type_name -> rootfence.v1.Trust
+	22, // 49: rootfence.internal.v1.Repair.moves:type_name -> rootfence.internal.v1.RepairMove
+	21, // 50: rootfence.internal.v1.Repair.standbys:type_name -> rootfence.internal.v1.SetStandbys
+	66, // 51: rootfence.internal.v1.SetStandbys.standbys:type_name -> rootfence.v1.Standby
+	0,  // 52: rootfence.internal.v1.RepairMove.kind:type_name -> rootfence.internal.v1.RepairMove.Kind
+	67, // 53: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	1,  // 54: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	67, // 55: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	68, // 56: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
+	67, // 57: rootfence.internal.v1.ControlEntry.moves:type_name -> rootfence.v1.AuditEvent
+	1,  // 58: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	69, // 59: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	14, // 60: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
+	30, // 61: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	13, // 62: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
+	29, // 63: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
+	28, // 64: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
+	27, // 65: rootfence.internal.v1.Probe.drain:type_name -> rootfence.internal.v1.Drain
+	70, // 66: rootfence.internal.v1.Probe.top_request:type_name -> rootfence.v1.GetTopRequest
+	71, // 67: rootfence.internal.v1.Probe.top:type_name -> rootfence.v1.Top
+	72, // 68: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
+	32, // 69: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """No fault. In observe mode, a caller without a token follows the API's stream of requests. The operator then gives
 the service its first credential, and an agent makes a call. --control opens the stream after the credential is set.
 """

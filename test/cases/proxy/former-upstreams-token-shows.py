@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """No fault. A service with OAuth gets a new address for the same API while a job runs. An agent keeps reading the API's
 log of requests at each node, and uses a token from it after its revoke. --control changes another setting."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """No fault. A service with OAuth gets a new address while a long job runs, and an operator then makes 36 API keys.
 --control leaves the address as it is."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An agent reads a record through a proxy with OAuth, and saves it back. The record has no secret, but has an id that
 begins as the proxy's token does, and a manual's example of a header. --control uses a static key in place of OAuth."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An agent provokes 401s at each of three nodes and three edges, so that each fetches 8 OAuth tokens. It then reads
 the API's log of requests, and uses a token from it after its revoke. --control provokes no 401."""
 

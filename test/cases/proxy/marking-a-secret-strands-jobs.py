@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A job of 6 s is under way when the owner begins a header's line with `secret`, as the guide asks. What the API is sent
 stays the same. --control adds only a remark."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A job of 14 s is under way when the credential file gets another OAuth scope, or with --client another client.
 The old settings stay valid at the token endpoint, whose tokens live for 8 s. --control changes only the secret."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An operator's key, which cannot read the nodes' files, names another server as the resolver, and an answer is lost.
 --control names a resolver at the API."""
 

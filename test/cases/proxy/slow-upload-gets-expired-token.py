@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An agent's upload takes 8 s, and OAuth tokens live for 6 s. It tries three times. --control has tokens of an hour."""
 
 import secrets

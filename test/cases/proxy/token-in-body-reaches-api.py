@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A client sends its key in a header and repeats it in its form, and that key is now a carrier's token. With --observed
 the token is only in a compressed form, at an observed service, and after the revoke. --control leaves the token out of
 the body or, with --observed, does not compress it."""

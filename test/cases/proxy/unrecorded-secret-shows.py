@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A key is replaced, and stays valid at an API that quotes the first key that it was sent, or with --many all.
 
 By default the key is in a header that is not marked `secret`, and every proxy then loses its note of former secrets.

@@ -1,0 +1,40 @@
+package outbound
+
+import (
+	"crypto/rand"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func TestNoValidTokenMakesRoomForAnother(t *testing.T) {
+	peer := NewKeeper(slog.New(slog.DiscardHandler), nil)
+	node, first := sender(peer), rand.Text()
+	issue(node, first, time.Hour)
+	for range 40 {
+		issue(node, rand.Text(), 2*time.Hour)
+	}
+	if !masks(peer, first) {
+		t.Error("the peer shows a valid token")
+	}
+}
+
+func TestAProxyWithWitnessesLeavesDataThatLooksLikeAToken(t *testing.T) {
+	node := sender(NewKeeper(slog.New(slog.DiscardHandler), nil))
+	issue(node, "at_4eC39HqLyjWD", time.Hour)
+	if masks(node, "at_Zr9Lx4Vb8Nc3, Bearer YOUR_TOKEN_GOES_HERE") || !masks(node, "at_4eC39HqLyjWD") {
+		t.Error("data is masked, or the token is not")
+	}
+}
+
+func TestAShortFormerSecretWithholdsAnswersUntilItIsCalledPublic(t *testing.T) {
+	former := []entry{{"Authorization", "Bearer k4eC39HqL", secret}}
+	for text, isWithheld := range map[string]bool{"X-Key: the-present-secret": true, "public = k4eC39HqL": false} {
+		s := &Secrets{file: keeperOf(t, text).Current().file, former: former}
+		if err := must.Get(s.credential(nil)).MaskSecrets([]byte("it was k4eC39HqL")); (err != nil) != isWithheld {
+			t.Errorf("with %q, got %v", text, err)
+		}
+	}
+}
