@@ -229,14 +229,14 @@ func (g *Gateway) post(w http.ResponseWriter, r *http.Request, client toolserver
 	case q.method == "initialize" && !q.stateless():
 		result, session := initialize(g.server, q.params)
 		w.Header().Set(mcpwire.SessionHeader, session)
-		out.respond(mcpwire.Success(result))
+		g.respondFromOffer(out, q, mcpwire.Encode(result))
 	case q.method == "ping" && !q.stateless():
 		out.respond(mcpwire.Success(mcpwire.Fields{}))
 	case q.method == "server/discover" && q.stateless() && (offer.Discovered != nil || !offer.PrivateSessions):
 		// Otherwise a client falls back to a session, in which it can be told that the server's state is lost.
-		out.respond(mcpwire.Success(discover(offer)))
+		g.respondFromOffer(out, q, mcpwire.Encode(discover(offer)))
 	case q.method == "tools/list" && (q.token == "" || !g.server.HasOwnTools(q.client.Agent)):
-		listTools(out, offer, q.params.Text("cursor"))
+		g.listTools(out, q, offer)
 	case q.method == "subscriptions/listen" && q.stateless():
 		g.streamChanges(r.Context(), out, q)
 	case passes(offer, q):

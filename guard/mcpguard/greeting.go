@@ -8,6 +8,7 @@ import (
 
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
+	"github.com/rootfence/rootfence/reason"
 )
 
 // maxSessionID bounds a session's id, which holds the client's capabilities.
@@ -113,13 +114,22 @@ func discover(offer *toolserver.Offer) mcpwire.Object {
 	})
 }
 
-func listTools(out *responder, offer *toolserver.Offer, cursor string) {
-	switch page := offer.Pages[cursor]; {
+func (g *Gateway) listTools(out *responder, q *request, offer *toolserver.Offer) {
+	switch page := offer.Pages[q.params.Text("cursor")]; {
 	case offer.Pages == nil:
 		out.respond(mcpwire.Failure(mcpwire.CodeMethodNotFound, "the server has no tools", nil))
 	case page == nil:
 		out.respond(mcpwire.Failure(mcpwire.CodeInvalidParams, "the cursor is unknown; list from the first page", nil))
 	default:
-		out.respondShared(page)
+		g.respondFromOffer(out, q, page)
+	}
+}
+
+// respondFromOffer gives a result that was made from the gateway's own handshake with the server.
+func (g *Gateway) respondFromOffer(out *responder, q *request, result []byte) {
+	if masked, err := g.server.MaskAgain(result); err != nil {
+		out.respond(refusal(q, reason.Unavailable.Errorf("the server's answer is withheld: %v", err), mcpwire.Fields{}))
+	} else {
+		out.respondShared(masked)
 	}
 }

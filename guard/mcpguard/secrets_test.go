@@ -113,3 +113,23 @@ func TestACallUnderWayShowsNoSecretOfAGatewayThatStartedMeanwhile(t *testing.T) 
 		}
 	}
 }
+
+func TestAGatewayThatLacksASecretGivesNothingOfItsHandshake(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, startCluster(t), httpStateless)
+	original := string(must.Get(os.ReadFile(r.config.CredentialFile)))
+	restartWith := func(text string) {
+		r.stopGateway()
+		must.Do(t, os.WriteFile(r.config.CredentialFile, []byte(text), 0o600))
+		r.startGateway(t)
+	}
+	restartWith(original + "\nX-Key: the-other-gateways-key")
+	a := r.agent(t, r.version).warm()
+	restartWith(original)
+	for _, method := range []string{"server/discover", "tools/list"} {
+		got, _ := a.start(t.Context(), method, "{}").finish()
+		if !strings.Contains(got.String(), string(reason.Unavailable)) {
+			t.Errorf("%s got %s", method, got)
+		}
+	}
+}
