@@ -103,7 +103,8 @@ func TestAFullRecordRefusesANewSecretAndDropsNone(t *testing.T) {
 	r.Salt = ask().Salt
 	for n := 1; n <= limits.UpstreamSecrets+1; n++ {
 		r.Former, r.InUse = append(r.Former, r.InUse...), [][]byte{fmt.Appendf(nil, "%016d", n)}
-		if got := ask(); len(got.Recorded) != min(n, limits.UpstreamSecrets) || got.Full != (n > limits.UpstreamSecrets) {
+		got := ask()
+		if len(got.Recorded) != min(n, limits.UpstreamSecrets) || got.Full != (n > limits.UpstreamSecrets) {
 			t.Fatalf("with secret %d, %d are recorded, and full is %v", n, len(got.Recorded), got.Full)
 		}
 	}
