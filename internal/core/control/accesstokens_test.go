@@ -108,4 +108,8 @@ func TestAFullRecordRefusesANewSecretAndDropsNone(t *testing.T) {
 			t.Fatalf("with secret %d, %d are recorded, and full is %v", n, len(got.Recorded), got.Full)
 		}
 	}
+	// This part shows an open bug. See journal/bugs/secrets/unrecorded-secret-shows.md.
+	if r.Temporary = true; hasFingerprint(ask().Recorded, r.Former[0]) {
+		t.Error("a temporary key no longer pushes the oldest secret out; close the known issue")
+	}
 }
