@@ -88,20 +88,20 @@ func checkKeyName(command *cobra.Command, cluster *clusterFlags, name string) er
 	return nil
 }
 
-// checkRootName fails if no root has the id. It is for a list of no permit.
-func checkRootName(ctx context.Context, cluster *clusterFlags, root string) error {
+// checkRootName fails if no root has the id. It is for an empty list of things, such as permits.
+func checkRootName(ctx context.Context, cluster *clusterFlags, root, things string) error {
 	if root == "" {
 		return nil
 	}
 	state, err := call(ctx, cluster, (*client.Client).GetRevocation, &apiv1.RootEpoch{Root: root})
 	if stop := state.GetStop(); stop != nil {
-		return fmt.Errorf("%s is the stop of a carrier, whose permits are under the root %q; name that, with --due",
-			root, stop.Root)
+		return fmt.Errorf("%s is the stop of a carrier, whose %s are under the root %q; name that",
+			root, things, stop.Root)
 	}
 	if errors.Is(err, reason.NotFound) {
 		return err
 	}
-	return nil // The services have said that it has no permit, whatever its shard can say.
+	return nil // The services have said that it has none, whatever its shard can say.
 }
 
 // checkPeriod refuses times between which nothing can lie. 0 stands for a flag that was not given.

@@ -27,6 +27,49 @@ func refuseEmptyFlags(command *cobra.Command, _ []string) (err error) {
 	return err
 }
 
+// neverReplaced names the flags that choose what a command reads, changes or trusts, and that take one value.
+// Whoever gives two means both. For any other flag the last value counts, so that a wrapper's can be overridden.
+var neverReplaced = []string{
+	"action", "actor", "after-epoch", "ca-file", "epoch", "from", "holder", "keys-url", "operation", "outcome",
+	"poll-url", "revision", "service", "since", "suspension", "to", "to-epoch", "to-root", "until", "webhook",
+}
+
+// refuseSecondValues must be called before the command's flags are parsed.
+func refuseSecondValues(command *cobra.Command) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		isList := slices.Contains([]string{"strings", "stringArray"}, flag.Value.Type())
+		if slices.Contains(neverReplaced, flag.Name) && !isList {
+			flag.Value = &oneValue{Value: flag.Value}
+		}
+	})
+}
+
+// oneValue refuses a value that would replace another.
+type oneValue struct {
+	pflag.Value
+	given *string
+}
+
+func (o *oneValue) Set(text string) error {
+	if o.given != nil && *o.given != text {
+		return errors.New("give it once, since it takes one value")
+	}
+	o.given = &text
+	return o.Value.Set(text)
+}
+
+// trustPairsFlag is labelsFlag for a trust, which a second command would replace.
+type trustPairsFlag struct{ labelsFlag }
+
+func (t trustPairsFlag) Set(text string) error {
+	err := t.labelsFlag.Set(text)
+	if name, repeated := errors.AsType[selector.RepeatedLabelError](err); repeated {
+		return fmt.Errorf("a trust can name %q only once; to require two groups, have the issuer make one "+
+			"of those who are in both", string(name))
+	}
+	return err
+}
+
 // labelsFlag collects NAME=VALUE pairs.
 type labelsFlag map[string]string
 

@@ -70,10 +70,11 @@ identity stops only its own roots.`,
 	flags.Var(single(&t.Issuer), "issuer", "the `URL` that its tokens have as iss")
 	flags.Var(single(&t.Audience), "audience", "the `AUD` that a token must have, which only this cluster should use")
 	flags.Var(listOf(&t.Subjects), "subject", "`PATTERNS`, one of which the token's sub must match")
-	flags.Var(labelsFlag(t.Claims), "claim", "a `CLAIM=PATTERN` that the token must match; repeat it to need several")
+	flags.Var(trustPairsFlag{t.Claims}, "claim",
+		"a `CLAIM=PATTERN` that the token must match; repeat it for other claims")
 	flags.BoolVar(&t.AnySubject, "any-subject", false, "trust everyone who can get a token for the audience")
 	flags.Var(namesOf(&t.Roles), "role", "what they may do; repeat it, or separate roles by commas")
-	flags.Var(labelsFlag(t.Labels), "label", "a `LABEL=CLAIM` that is put on every root that they create")
+	flags.Var(trustPairsFlag{t.Labels}, "label", "a `LABEL=CLAIM` that is put on every root that they create")
 	flags.Var(single(&t.NameClaim), "name-claim", "the `CLAIM` that names the caller, in place of sub")
 	flags.StringVar(&t.KeysUrl, "keys-url", "", "the `URL` of its JSON Web Key Set, by default from its metadata")
 	flags.StringVar(&caFile, "ca-file", "", "a `FILE` with the issuer's certificate authorities, if they are private")

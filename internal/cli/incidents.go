@@ -62,7 +62,9 @@ func newIncidentShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.C
 		Use:   "show ID",
 		Short: "Show an incident's reason, its roots, and how far each has come",
 		Long: `Show an incident's reason, its roots, and how far each has come. "bundle", "certificate" and
-"ledger export" take its roots with --incident-id.`,
+"ledger export" take its roots with --incident-id.
+
+Exit status: 0 if all are acknowledged; 3 if any is pending or forced, or is not counted; 1 otherwise.`,
 		Example: "  rootfence incident show 20260131T090000Z-5f0c1d2e3a4b",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -71,8 +73,8 @@ func newIncidentShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.C
 			if err != nil {
 				return err
 			}
-			return output.print(command, found, func(w io.Writer) error {
-				i, report := found.Incident, cluster.report(command.Context(), found.Revocations)
+			i, report := found.Incident, cluster.report(command.Context(), found.Revocations)
+			err = output.print(command, found, func(w io.Writer) error {
 				facts := newTable(w, "reason", i.Reason)
 				facts.row("revoked by", i.RevokedBy)
 				facts.row("first cut", i.BeganAt)
@@ -91,6 +93,10 @@ func newIncidentShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.C
 				}
 				return report.writeText(w)
 			})
+			if err == nil && report.Acknowledged < max(int(i.Roots), len(found.Revocations)) {
+				return ExitError{Code: exitNotAcknowledged}
+			}
+			return err
 		},
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/base/phrase"
+	"github.com/rootfence/rootfence/internal/cli/incident"
 	"github.com/rootfence/rootfence/internal/wire/selector"
 )
 
@@ -40,7 +41,7 @@ func (t *table) row(cells ...any) {
 		if list, ok := cell.([]string); ok {
 			cell = selector.SpellList(list)
 		}
-		texts[i] = certificate.Printable(fmt.Sprint(cell))
+		texts[i] = incident.ShowEnds(certificate.Printable(fmt.Sprint(cell)))
 		if texts[i] == "" {
 			texts[i] = "-"
 		}

@@ -143,7 +143,7 @@ With --json it prints one to a line. If a partition does not answer, it prints t
 		RunE: func(command *cobra.Command, _ []string) error {
 			permits, unreachable, err := listPermits(command.Context(), cluster, filter)
 			if err == nil && len(permits) == 0 {
-				err = checkRootName(command.Context(), cluster, filter.Root)
+				err = checkRootName(command.Context(), cluster, filter.Root, "permits")
 			}
 			if err != nil {
 				return err

@@ -58,7 +58,7 @@ func reauthorizeAll(
 	if err != nil {
 		return err
 	}
-	set = set.Newest()
+	set = named.List.WithoutStandIns(set).Newest()
 	if live := set.Where(incident.IsLive); named.List != nil && len(live) > 0 {
 		return fmt.Errorf("a live epoch has none after it (%s), so nothing was reauthorized; "+
 			"leave it out, or name the epoch that was revoked", live.Some())
@@ -66,10 +66,7 @@ func reauthorizeAll(
 	set = set.Where(func(r *apiv1.Revocation) bool {
 		return named.List != nil || !incident.IsLive(r) && r.RevokedBy != revocation.ByItself
 	})
-	// An incident has stops beside its roots. If only stops are named, the cluster says why they are refused.
-	if roots := set.Where(func(r *apiv1.Revocation) bool { return r.Stop == nil }); len(roots) > 0 {
-		set = roots
-	}
+	set = set.WithoutStops()
 	if len(set) == 0 {
 		return errors.New("every root that matches is live or has finished, so nothing was reauthorized")
 	}

@@ -21,7 +21,7 @@ import (
 // carrierPreviewPatience is how long a shard that does not answer the preview may delay the stop.
 const carrierPreviewPatience = 2 * time.Second
 
-// runForCarrier is `revoke --carrier`. It keeps no set of epochs, since a carrier's id always means the same stops.
+// runForCarrier is `revoke --carrier`.
 func (r *revokeCommand) runForCarrier(command *cobra.Command, ids []string) error {
 	c, err := r.confirmCarrier(command, ids)
 	if err != nil {
@@ -29,20 +29,28 @@ func (r *revokeCommand) runForCarrier(command *cobra.Command, ids []string) erro
 	} else if r.dryRun {
 		return nil
 	}
+	plan, err := incident.ConfirmStop(r.folder.Dir, c.Map().ClusterId, r.carrier, r.reason)
+	if err != nil {
+		return fmt.Errorf("the stop cannot be saved (%w); give --out a directory that you can write to\n"+
+			"nothing was revoked", err)
+	}
 	ctx, request := command.Context(), &apiv1.RevokeCarrierRequest{Carrier: r.carrier, Reason: r.reason}
 	request.WaitMs = new(uint32(min(max(r.wait, 0), progressInterval).Milliseconds()))
 	bounded, cancel := context.WithTimeout(ctx, max(r.wait, callTimeout))
 	defer cancel()
 	stopped, err := c.RevokeCarrier(bounded, request)
-	plan, isForced := &incident.Plan{Epochs: stopped.GetRevocations()}, errors.Is(err, reason.Forced)
+	states, isForced := stopped.GetRevocations(), errors.Is(err, reason.Forced)
 	switch {
 	case isForced, errors.Is(err, reason.Pending):
-		plan.Epochs = reason.ToProto(err).Revocations
+		states = reason.ToProto(err).Revocations
 	case errors.Is(err, reason.Revoked):
-		return err
+		return errors.Join(err, plan.Refused())
+	case errors.Is(err, reason.NotFound), errors.Is(err, reason.Invalid):
+		return errors.Join(fmt.Errorf("%w\nthe carrier may still act", err), plan.Refused())
 	case err != nil:
 		return fmt.Errorf("%w\nthe carrier may still act", err)
 	}
+	unsaved := plan.Answered(states)
 	progress := newProgress(command.ErrOrStderr())
 	failure := r.drive(ctx, c, plan, progress)
 	report := r.cluster.report(ctx, plan.Epochs)
@@ -54,7 +62,7 @@ func (r *revokeCommand) runForCarrier(command *cobra.Command, ids []string) erro
 	} else if isForced && failure == nil {
 		failure = ExitError{exitNotAcknowledged, err}
 	}
-	return errors.Join(r.output.print(command, report, report.writeText), failure)
+	return errors.Join(r.output.print(command, report, report.writeText), failure, unsaved)
 }
 
 // confirmCarrier does everything that can fail before the carrier is touched. It is all of a dry run.

@@ -44,6 +44,7 @@ func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	defer release()
 	err := refuseFlagsAsValues(command, args)
 	if err == nil {
+		refuseSecondValues(command)
 		err = root.ExecuteContext(ctx)
 	}
 	if queue, ok := root.ErrOrStderr().(*logqueue.Writer); ok {

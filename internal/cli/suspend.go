@@ -48,7 +48,7 @@ func (f *pauseFlags) connect(command *cobra.Command, ids []string) (*client.Clie
 	set, err := selection.Find(command.Context(), c)
 	writeListNotes(command, selection.List)
 	var epochs []*apiv1.RootEpoch
-	for _, state := range set {
+	for _, state := range set.WithoutStops() {
 		epochs = append(epochs, &apiv1.RootEpoch{Root: state.Root, Epoch: state.Epoch})
 	}
 	return c, epochs, err
@@ -135,7 +135,9 @@ func (r suspendReport) writeText(w io.Writer) error {
 }
 
 func (r suspendReport) conclude(failure error) error {
-	waiting := r.set().Where(func(epoch *apiv1.Revocation) bool { return len(epoch.WaitingOn) > 0 })
+	waiting := r.set().Where(func(epoch *apiv1.Revocation) bool {
+		return len(epoch.WaitingOn) > 0 || epoch.Stop != nil && incident.IsPending(epoch)
+	})
 	switch {
 	case len(r.Unreached) > 0:
 		return errors.Join(failure, fmt.Errorf("the roots at %s are not suspended; "+
@@ -162,7 +164,8 @@ unless you name that suspension or that key.
 
 --all ends only "suspend --all". A service or a root that was suspended by name stays so.
 
-Exit status: 0 if every service takes the tokens again; 3 if some have yet to hear; 1 otherwise.`,
+Exit status: 0 if every service takes the tokens again; 3 if some have yet to hear, or if
+a service of a resumed root is itself suspended; 1 otherwise.`,
 		Example: `  rootfence resume run-42 --suspension 1
   rootfence resume --label team=billing
   rootfence resume --service payments`,
@@ -191,11 +194,12 @@ Exit status: 0 if every service takes the tokens again; 3 if some have yet to he
 		if err != nil {
 			return notAcknowledged(err)
 		}
-		return flags.output.print(command, done, func(w io.Writer) error {
+		err = flags.output.print(command, done, func(w io.Writer) error {
 			sayOfEach(w, done.Resumed, "is live")
 			sayOfEach(w, done.Revoked, "is revoked, and stays so")
 			return nil
 		})
+		return errors.Join(err, checkServicesResumed(command.Context(), c, done.Resumed))
 	}
 	return command
 }

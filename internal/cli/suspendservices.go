@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/cli/incident"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -89,4 +92,35 @@ func saySuspended(w io.Writer, standing []*apiv1.ServiceSuspension) {
 	for _, s := range standing {
 		say(w, "A suspension stands for %s.", topology.SpellSuspension(s))
 	}
+}
+
+// checkServicesResumed fails if a service of the resumed epochs still refuses their tokens.
+func checkServicesResumed(ctx context.Context, c *client.Client, resumed []*apiv1.RootEpoch) error {
+	const unknown = "the roots are resumed, but it is not known whether their services are suspended: %w"
+	soon, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if err := c.RefreshMap(soon); err != nil {
+		return fmt.Errorf(unknown, err)
+	}
+	suspended := c.Map().GetSuspended()
+	if !suspended.GetAll() && len(suspended.GetServices()) == 0 {
+		return nil
+	}
+	var refusing []string
+	for _, epoch := range resumed {
+		root, err := incident.Patiently(ctx, c.GetRoot, epoch)
+		if err != nil {
+			return fmt.Errorf(unknown, err)
+		}
+		for _, service := range root.Services {
+			if topology.Covers(suspended, service) && !slices.Contains(refusing, service) {
+				refusing = append(refusing, service)
+			}
+		}
+	}
+	if len(refusing) == 0 {
+		return nil
+	}
+	return ExitError{exitNotAcknowledged, fmt.Errorf("the roots are resumed, but a suspension of every root still "+
+		"stands at %s; `rootfence status` shows whose it is", strings.Join(refusing, ", "))}
 }

@@ -30,6 +30,9 @@ only a sample of its calls. "rootfence root activity" has exact counts.`,
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		top, err := call(command.Context(), cluster, (*client.Client).GetTop, request)
+		if err == nil && len(top.Services) == 0 {
+			err = checkRootName(command.Context(), cluster, request.Root, "calls")
+		}
 		if err != nil {
 			return err
 		}

@@ -49,8 +49,8 @@ It checks every signature and recomputes every carrier's bucket from the evidenc
 For a bundle it also checks the signed index and each certificate's ledger rows, and says whether the
 bundle has every epoch of an incident or a period.
 
-Exit status: 0 if valid and quiescent; 3 if valid, with another verdict, if a bundle says that it
-may not be whole, or if rows have fields that version 1 did not sign; 1 otherwise.`,
+Exit status: 0 if valid and quiescent; 3 if valid, with another verdict, if a bundle does not say
+that it is whole, or if rows have fields that version 1 did not sign; 1 otherwise.`,
 		Example: `  rootfence verify run-42.dsse.json --trust trust.json --tree
   rootfence verify run-42.dsse.json --trust trust.json --ledger run-42.jsonl
   rootfence verify incident.zip --trust trust.json --json`,
@@ -107,7 +107,7 @@ func (o *verifyOptions) run(path string, stdout io.Writer) error {
 // isProved is false for valid evidence that may lack epochs, or has rows that may have been edited.
 func (r *verifyResult) isProved() bool {
 	return (r.Ledger == nil || r.Ledger.PartlyChecked == 0) &&
-		(r.Bundle == nil || r.Bundle.PartlyChecked() == 0 && !admitsOmissions(r.Bundle))
+		(r.Bundle == nil || r.Bundle.PartlyChecked() == 0 && r.Bundle.Completeness == certificate.CompletenessWhole)
 }
 
 func (o *verifyOptions) check(file *os.File) (*verifyResult, error) {
@@ -200,12 +200,6 @@ func isQuiescent(bundle *certificate.Bundle) bool {
 	return len(bundle.Index.Pending) == 0 && !slices.ContainsFunc(bundle.Summaries, func(s certificate.Summary) bool {
 		return s.Verdict != certificate.VerdictQuiescent
 	})
-}
-
-// admitsOmissions is false for an index of the first version, which keeps the status that it has always had.
-func admitsOmissions(bundle *certificate.Bundle) bool {
-	return bundle.Completeness != certificate.CompletenessWhole &&
-		bundle.Completeness != certificate.CompletenessNotStated
 }
 
 // eachCertificate visits the certificate, or those of the bundle in the index's order.

@@ -279,24 +279,41 @@ func ConfirmedIn(dir, cluster string, lost ...string) (*List, error) {
 		return nil, err
 	}
 	var refs []Ref
-	var unreached []string
-	restored := map[string][]Ref{}
+	var unreached, unanswered []string
+	restored, onlyForCarrier := map[string][]Ref{}, map[Ref]bool{}
 	for _, r := range records {
+		if len(r.Epochs) == 0 {
+			unanswered = append(unanswered, r.Carrier)
+		}
+		for _, ref := range r.everyEpoch() {
+			only, seen := onlyForCarrier[ref]
+			onlyForCarrier[ref] = r.Carrier != "" && (only || !seen)
+		}
 		if r.Cluster != cluster {
 			restored[r.Cluster] = append(restored[r.Cluster], r.everyEpoch()...)
 		}
 		refs, unreached = append(refs, r.everyEpoch()...), append(unreached, r.Unreached...)
+	}
+	var lacks []error
+	if slices.Sort(unreached); len(unreached) > 0 {
+		lacks = append(lacks, fmt.Errorf("%s lacks the roots at %s, which its revoke did not reach, so they may still "+
+			"be live; run that revoke again", dir, strings.Join(slices.Compact(unreached), ", ")))
+	}
+	if slices.Sort(unanswered); len(unanswered) > 0 {
+		lacks = append(lacks, fmt.Errorf("%s lacks the stop of %s, which got no answer, so that carrier may still "+
+			"act; run that revoke again", dir, strings.Join(unanswered, ", ")))
+	}
+	if len(refs) == 0 && len(lacks) > 0 {
+		return nil, errors.Join(lacks...)
 	}
 	if len(refs) == 0 {
 		return nil, fmt.Errorf("%s holds no revoke of this cluster; give the directory that was `rootfence revoke`'s "+
 			"--out, or a list of roots; only `rootfence bundle` takes a directory from before a restore", dir)
 	}
 	list := listOf(dir, refs)
-	list.restored = restored
-	if slices.Sort(unreached); len(unreached) > 0 {
-		list.incomplete = fmt.Errorf("%s lacks the roots at %s, which its revoke did not reach, so they may still "+
-			"be live; run that revoke again", dir, strings.Join(slices.Compact(unreached), ", "))
-		list.Notes = append(list.Notes, list.incomplete.Error()+".")
+	list.restored, list.onlyForCarrier, list.incomplete = restored, onlyForCarrier, errors.Join(lacks...)
+	for _, lack := range lacks {
+		list.Notes = append(list.Notes, lack.Error()+".")
 	}
 	return list, nil
 }

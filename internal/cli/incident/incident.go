@@ -61,6 +61,15 @@ func (e Epochs) Newest() (newest Epochs) {
 	return newest
 }
 
+// WithoutStops drops the stops that an incident has beside its roots. It keeps a set of stops alone,
+// so that the cluster says why they are refused.
+func (e Epochs) WithoutStops() Epochs {
+	if roots := e.Where(func(r *apiv1.Revocation) bool { return r.Stop == nil }); len(roots) > 0 {
+		return roots
+	}
+	return e
+}
+
 // Some names the first few, for a message.
 func (e Epochs) Some() string { return phrase.SomeOf(e, Name) }
 

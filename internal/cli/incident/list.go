@@ -25,6 +25,9 @@ const (
 // separatorHint is the first line that some programs write for Excel.
 var separatorHint = regexp.MustCompile(`^"?sep=[,;\t|]"?$`)
 
+// cellEnd finds where the first cell would end, if a line were a table's row.
+var cellEnd = regexp.MustCompile(`[` + separators + `]| {2}`)
+
 // List is roots as a person named them. Resolve finds what they mean.
 type List struct {
 	// restored has the epochs that it names in each lost cluster.
@@ -41,11 +44,13 @@ type List struct {
 	titles []entry
 	// meant has each entry with the id that Resolve took it for.
 	meant []string
-	// unasked has the readings that Resolve could not ask about, of the entries for which it found no root.
+	// unasked has the readings that Resolve could not ask about. Each may name a root that the set lacks.
 	unasked []Ref
 	// cluster is the id of the one that is asked. leaked has the carriers of the tokens that Resolve has read.
 	cluster string
 	leaked  []ident.Carrier
+	// onlyForCarrier has the epochs that a directory names for the stop of a carrier, and for no revoke of roots.
+	onlyForCarrier map[Ref]bool
 	// incomplete says which roots the list should have, and lacks.
 	incomplete error
 }
@@ -124,6 +129,13 @@ func (l *List) addTitle(e entry) {
 	}
 }
 
+// checkFirstCell refuses a line that is passed over as a comment, if its first cell names a root.
+func (l *List) checkFirstCell(line int, cell string) {
+	cause := fmt.Sprintf("it begins with the root %.160q, but is not a row that can be read; "+
+		`check its epoch and the list's header, or put "# " before the line`, cell)
+	l.unread = append(l.unread, unread{entry{line: line, text: cell}, cause})
+}
+
 // isRemark reports that a line looks like a comment, the rule under a heading, or Markdown's fence around text.
 func isRemark(line string) bool {
 	return strings.HasPrefix(strings.TrimLeftFunc(line, isBlankOrQuote), "#") || isRule(line) ||
@@ -172,6 +184,9 @@ func (l *List) readLines(lines []string, heading int, column string) {
 		case isRemark(line):
 			e.remark = true
 			l.entries = append(l.entries, e)
+			if end := cellEnd.FindStringIndex(trimBlanks(line)); end != nil {
+				l.checkFirstCell(e.line, trimBlanks(line)[:end[0]])
+			}
 			continue
 		case e.line == heading && column != "":
 			l.Notes = append(l.Notes, fmt.Sprintf("%s: the roots are in the column %q.", l.source, column))

@@ -44,6 +44,8 @@ type record struct {
 	Live []Ref `json:"live,omitempty"`
 	// Replaced has the earlier sets of the same selection, which are still part of the incident.
 	Replaced []Ref `json:"replaced,omitempty"`
+	// Carrier is set for the stop of a carrier. Epochs is then empty until the cluster has answered.
+	Carrier string `json:"carrier,omitempty"`
 }
 
 func (r record) everyEpoch() []Ref { return slices.Concat(r.Replaced, r.Epochs) }
@@ -76,6 +78,8 @@ type Plan struct {
 	request Request
 	record  record
 	path    string
+	// provisional says that ConfirmStop has made the file.
+	provisional bool
 	// patience is that of the next search.
 	patience time.Duration
 }
@@ -250,7 +254,8 @@ func readRecords(dir string, clusters ...string) (records map[string]record, dam
 		if errors.Is(err, fs.ErrNotExist) {
 			continue // Its revoke has just finished.
 		}
-		if err != nil || json.Unmarshal(text, &r) != nil || r.Version != recordVersion || len(r.Epochs) == 0 {
+		if err != nil || json.Unmarshal(text, &r) != nil || r.Version != recordVersion ||
+			len(r.Epochs) == 0 && r.Carrier == "" {
 			damaged = append(damaged, path)
 		} else if slices.Contains(clusters, r.Cluster) {
 			r.Reason = revocation.Reason(r.Reason) // An older program kept any secret in it.

@@ -74,7 +74,7 @@ func (l *List) resolve(ctx context.Context, lookup Lookup) (Epochs, error) {
 		r.take(e)
 	}
 	problems := slices.Concat(r.faults, r.checkUnread(append(r.beside, l.unread...)), l.passOver(r.passedOver, r.set))
-	if len(l.meant)+len(problems)+len(l.problems) == 0 {
+	if len(l.meant)+len(l.unasked)+len(problems)+len(l.problems) == 0 {
 		return nil, fmt.Errorf("%s names no root; write one id on each line", l.source)
 	}
 	slices.Sort(l.meant)
@@ -111,9 +111,13 @@ func (r *resolution) mean(ref Ref) {
 // A token has an epoch of its own, so text beside an epoch is an id first.
 func (r *resolution) take(e entry) {
 	meanings := r.known.meanings(e)
-	unasked := slices.DeleteFunc(e.refs(), func(ref Ref) bool { return !r.silent[ref] })
+	unasked := r.unanswered(e.refs())
 	births := slices.DeleteFunc(r.births(e), func(ref Ref) bool { return r.known[ref] == nil && !r.silent[ref] })
-	switch mayBeTokens := len(births) > 0 && e.epoch == 0; {
+	mayBeTokens := len(births) > 0 && e.epoch == 0
+	if !mayBeTokens {
+		r.unasked = append(r.unasked, unasked...)
+	}
+	switch {
 	case len(meanings) > 0 && mayBeTokens:
 		r.fault(e, fmt.Sprintf("it is a root's id, and also a token of %s; "+
 			`for the id give an epoch too (--epoch, or a column "epoch"), and for the token name that root`, births[0]))
@@ -122,8 +126,8 @@ func (r *resolution) take(e entry) {
 	case len(meanings) > 1:
 		r.fault(e, fmt.Sprintf("it may mean %s or %s; take it off the list, and give that id as an argument",
 			meanings[0], meanings[1]))
-	case len(unasked) > 0 && !mayBeTokens && (!e.remark || hashedID.MatchString(cleanest(e.text))):
-		r.unasked = append(r.unasked, unasked...)
+	case len(unasked) > 0 && !mayBeTokens && (!e.remark || e.epoch > 0 || hashedID.MatchString(cleanest(e.text))):
+		// This guess only names the saved set, so that the next run finds the same one.
 		r.mean(unasked[max(slices.Index(unasked, Ref{cleanest(e.text), e.epoch}), 0)])
 	case e.remark:
 		r.passedOver = append(r.passedOver, e)
@@ -132,6 +136,11 @@ func (r *resolution) take(e entry) {
 	default:
 		r.fault(e, e.whyUnknown(r.exists))
 	}
+}
+
+// unanswered keeps the readings whose shard is silent.
+func (r *resolution) unanswered(refs []Ref) []Ref {
+	return slices.DeleteFunc(refs, func(ref Ref) bool { return !r.silent[ref] })
 }
 
 func (r *resolution) takeTokens(e entry) {
@@ -161,6 +170,7 @@ func (r *resolution) checkUnread(texts []unread) (problems []problem) {
 		listed[epoch.Root] = true
 	}
 	for _, u := range texts {
+		r.unasked = append(r.unasked, r.unanswered(append(u.refs(), r.births(u.entry)...))...)
 		missing := slices.ContainsFunc(append(r.known.meanings(u.entry), r.births(u.entry)...), func(ref Ref) bool {
 			return r.known[ref] != nil && !listed[ref.Root]
 		})

@@ -62,8 +62,9 @@ func (f *Folder) Revoke(ctx context.Context, c *client.Client, set Epochs, why s
 }
 
 // Suspend is Revoke for a suspension. It is sent once, since each request begins a new one.
+// A stop is left out: its carriers are cut already, and its shard would refuse the whole call.
 func Suspend(ctx context.Context, c *client.Client, set Epochs, why string, waitMs *uint32) error {
-	open := set.Where(func(r *apiv1.Revocation) bool { return !IsFinal(r) })
+	open := set.Where(func(r *apiv1.Revocation) bool { return !IsFinal(r) && r.Stop == nil })
 	return set.change(c, open, func(part Epochs) (Epochs, error) {
 		ctx, cancel := context.WithTimeout(ctx, time.Duration(*waitMs)*time.Millisecond+CallTimeout)
 		defer cancel()

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -34,7 +35,7 @@ func ParseRows(source string, content []byte) (*Rows, *List, error) {
 	case slices.ContainsFunc(lines, func(line string) bool { return strings.HasPrefix(trimBlanks(line), `{"`) }):
 		r.readJSON(lines, epochs)
 	case describesEffects(lines):
-		if err := r.readTable(content, epochs); err != nil {
+		if err := cmp.Or(r.checkHeadings(lines), r.readTable(content, epochs)); err != nil {
 			return nil, nil, err
 		}
 	default:
@@ -79,10 +80,32 @@ func (r *Rows) readJSON(lines []string, epochs *List) {
 	}
 }
 
+// rowColumns are those that a row is read from.
+var rowColumns = []string{"carrier", "service", "key", "root", "outcome"}
+
+// checkHeadings refuses a table in which a column that is not read may have what the person means.
+func (r *Rows) checkHeadings(lines []string) error {
+	h := findHeader(lines, "carrier")
+	if h == nil {
+		return nil
+	}
+	for i, name := range h.names {
+		if first := slices.Index(h.names, name); first < i && slices.Contains(rowColumns, name) {
+			return fmt.Errorf("%s has two columns, %q and %q, for the %s; delete the one that is not meant",
+				r.source, h.heading(first), h.heading(i), name)
+		}
+		if name != "outcome" && strings.Contains(name, "outcome") {
+			return fmt.Errorf(`the column %q of %s may hold the outcomes; make it the only column "outcome" `+
+				`if it does, or else head it without that word`, h.heading(i), r.source)
+		}
+	}
+	return nil
+}
+
 // readTable reads each column as a list, and joins them by line.
 func (r *Rows) readTable(content []byte, epochs *List) error {
 	columns := map[string]map[int]entry{}
-	for _, heading := range []string{"carrier", "service", "key", "root", "outcome"} {
+	for _, heading := range rowColumns {
 		list, err := ParseList(r.source, content, heading)
 		if err != nil && heading != "root" && heading != "outcome" {
 			return fmt.Errorf(`%s names single effects, so it needs the columns "service", "carrier" and "key"; `+
@@ -150,7 +173,7 @@ func UnknownEffects(
 	if err != nil || rows == nil {
 		return unknown, err
 	}
-	return unknown, rows.check(found, outcome)
+	return rows.pick(unknown, found, outcome)
 }
 
 // byReading has the lines that may mean each service, carrier and key.
@@ -170,20 +193,31 @@ func (r *Rows) byReading() map[[3]string][]int {
 	return lines
 }
 
-func (r *Rows) check(found map[int][]*apiv1.Receipt, outcome string) error {
-	list := &List{source: r.source}
+// pick keeps the unknown effects that the rows mean. found has, by line, every attempt with the row's key.
+func (r *Rows) pick(
+	unknown []*apiv1.Receipt, found map[int][]*apiv1.Receipt, outcome string,
+) ([]*apiv1.Receipt, error) {
+	list, meant := &List{source: r.source}, map[*apiv1.Receipt]bool{}
 	for _, row := range r.rows {
-		switch effects, said := found[row.line], columnName(row.Outcome); {
-		case len(effects) == 0:
+		attempts, said := found[row.line], columnName(row.Outcome)
+		endedAs := func(outcome string) int {
+			return slices.IndexFunc(attempts, func(a *apiv1.Receipt) bool { return columnName(a.Outcome) == outcome })
+		}
+		other := slices.IndexFunc(attempts, func(a *apiv1.Receipt) bool { return a.Key != attempts[0].Key })
+		switch open := endedAs(ident.Unknown.String()); {
+		case len(attempts) == 0:
 			list.complain(row.line, "%.160q has no effect with the key %.160q at %.80q",
 				row.Carrier, row.Key, row.Service)
-		case len(effects) > 1:
+		case other >= 0:
 			list.complain(row.line, "it may mean the key %q or %q; amend that effect by itself",
-				effects[0].Key, effects[1].Key)
-		case effects[0].Outcome == ident.Unknown.String() && !slices.Contains([]string{"", "unknown", outcome}, said):
+				attempts[0].Key, attempts[other].Key)
+		case open < 0:
+		case slices.Contains([]string{"", "unknown", outcome}, said):
+			meant[attempts[open]] = true
+		case endedAs(said) < 0: // Otherwise it is the row of an earlier attempt, which freed the key.
 			list.complain(row.line, "it says %.40q, and --outcome says %s; make one list for each outcome",
 				said, outcome)
 		}
 	}
-	return list.refusal(nil)
+	return slices.DeleteFunc(unknown, func(a *apiv1.Receipt) bool { return !meant[a] }), list.refusal(nil)
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/csv"
 	"encoding/json"
+	"fmt"
 	"io"
 	"regexp"
 	"strings"
@@ -19,6 +20,7 @@ const formulaStarts = "=+-@＝＋－＠"
 var (
 	formula        = regexp.MustCompile(`(^|;)([\pZ"]*[=+\-@＝＋－＠])`)
 	defusedFormula = regexp.MustCompile(`(^|;)'([\pZ"]*[=+\-@＝＋－＠])`)
+	outerSpace     = regexp.MustCompile(`^\pZ|\pZ$`)
 	spelledOut     = regexp.MustCompile(`(\\u[0-9a-f]{4})+`)
 )
 
@@ -74,7 +76,17 @@ func defuse(cell string) string {
 
 func isBlankOrQuote(r rune) bool { return r == '"' || isBlank(r) }
 
-// restore undoes defuse.
+// ShowEnds spells out a space at either end of a cell. An aligned table would hide it, and so name another root.
+func ShowEnds(cell string) string {
+	if strings.TrimSpace(cell) == cell {
+		return cell
+	}
+	return outerSpace.ReplaceAllStringFunc(cell, func(space string) string {
+		return fmt.Sprintf(`\u%04x`, []rune(space)[0])
+	})
+}
+
+// restore undoes defuse and ShowEnds.
 func restore(cell string) string {
 	if !strings.ContainsAny(cell, `'\`) {
 		return cell

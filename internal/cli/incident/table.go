@@ -38,9 +38,16 @@ func (l *List) readTable(lines []string, h *header) {
 		epochs = fmt.Sprintf("and their epochs in %q", h.heading(epoch))
 	}
 	l.Notes = append(l.Notes, fmt.Sprintf("%s: the roots are in the column %q, %s.", l.source, h.heading(root), epochs))
-	l.readLines(lines[:h.line-1], h.line, "")
 
 	t := &tableReader{header: h, list: l, root: root, epoch: epoch}
+	// Sorting a file can put rows above its header.
+	for i, line := range lines[:h.line-1] {
+		if isRemark(line) {
+			t.readComment(i+1, line, t.split(line))
+		} else if !isEmptyRow(line) {
+			l.addTitle(entry{line: i + 1, text: line})
+		}
+	}
 	rest := strings.Join(lines[h.line:], "\n")
 	for at := h.line; at < len(lines); {
 		taken := t.readRecord(at+1, lines[at:], rest)
@@ -90,10 +97,13 @@ func (t *tableReader) readComment(number int, line string, cells []string) {
 	comment := entry{line: number, text: line, remark: true}
 	epoch, isEpoch := parseEpoch(cellAt(cells, t.epoch))
 	switch {
-	case t.root == 0 && isEpoch:
+	case t.root == 0:
 		// The mark may be the start of a root's id.
-		comment.text, comment.epoch = cells[0], epoch
-	case t.root > 0 && !strings.HasPrefix(trimBlanks(line), "# "):
+		if isEpoch {
+			comment.text, comment.epoch = cells[0], epoch
+		}
+		t.list.checkFirstCell(number, cells[0])
+	case !strings.HasPrefix(trimBlanks(line), "# "):
 		cause := `it names a root, and may be a row or a comment; delete the "#", or put a space after it`
 		t.list.unread = append(t.list.unread, unread{entry{line: number, text: cellAt(cells, t.root)}, cause})
 	}

@@ -23,6 +23,13 @@ var (
 	errNoPair = errors.New("write a label as NAME=VALUE, and separate labels by commas")
 )
 
+// RepeatedLabelError is the name of a label that was given two values.
+type RepeatedLabelError string
+
+func (name RepeatedLabelError) Error() string {
+	return fmt.Sprintf("a root has one value for the label %q; run the command once for each", string(name))
+}
+
 // ParseLabels adds labels such as "owner=ada,team=billing" to the map.
 func ParseLabels(text string, into map[string]string) (err error) {
 	for rest := Trim(text); ; {
@@ -34,7 +41,7 @@ func ParseLabels(text string, into map[string]string) (err error) {
 			return err
 		}
 		if earlier, repeated := into[name]; repeated && earlier != value {
-			return fmt.Errorf("a root has one value for the label %q; run the command once for each", name)
+			return RepeatedLabelError(name)
 		}
 		if into[name] = value; rest == "" {
 			return nil

@@ -1,0 +1,53 @@
+package incident
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
+)
+
+// ConfirmStop notes in the directory, unless that is empty, that a carrier is about to be stopped. The ids of its
+// stops are known only after the cut, so call Answered or Refused then.
+func ConfirmStop(dir, cluster, carrier, why string) (*Plan, error) {
+	name := Selection{List: &List{meant: []string{carrier}}}.digest(cluster)
+	p := &Plan{request: Request{Dir: dir}, path: filepath.Join(dir, recordPrefix+"carrier-"+name+recordSuffix)}
+	// No later run takes this set up again, since a carrier's id always means the same stops.
+	p.record = record{
+		Version: recordVersion, Cluster: cluster, Reason: revocation.Reason(why), ConfirmedAt: time.Now().UTC(),
+		Finished: true, Carrier: carrier,
+	}
+	if _, err := os.Lstat(p.path); !errors.Is(err, fs.ErrNotExist) {
+		return p, nil // An earlier run's record may have the stops already.
+	}
+	p.provisional = dir != ""
+	return p, p.Confirm()
+}
+
+// Answered saves the carrier's stops, and the revokes of whole roots that stand in for a stop.
+func (p *Plan) Answered(states Epochs) error {
+	p.Epochs = states
+	for _, r := range states {
+		p.record.Epochs = append(p.record.Epochs, Ref{r.Root, r.Epoch})
+	}
+	return p.Confirm()
+}
+
+// Refused takes back what ConfirmStop has noted.
+func (p *Plan) Refused() error {
+	if !p.provisional {
+		return nil
+	}
+	return os.Remove(p.path)
+}
+
+// WithoutStandIns drops the roots that the list, which may be nil, has only because a stopped carrier was under them.
+func (l *List) WithoutStandIns(set Epochs) Epochs {
+	return set.Where(func(r *apiv1.Revocation) bool {
+		return l == nil || r.Stop != nil || !l.onlyForCarrier[Ref{r.Root, r.Epoch}]
+	})
+}
