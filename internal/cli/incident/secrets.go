@@ -17,8 +17,8 @@ import (
 // In a list, a token stands for the epoch that it was issued under.
 var secrets = regexp.MustCompile(`(` + token.Prefix + `|rfk_)[\w.~-]{8,}[\w-]`)
 
-// Redact leaves only the prefix of each token and API key in the text.
-func Redact(text string) string { return secrets.ReplaceAllString(text, "${1}…") }
+// Redact leaves only the prefix of each token and API key in the text, even of one that is cut short.
+func Redact(text string) string { return revocation.Reason(secrets.ReplaceAllString(text, "${1}…")) }
 
 // secrets returns what looks like a token or a key. An id that the cluster gave is an id, whatever it looks like.
 func (e entry) secrets() []string {

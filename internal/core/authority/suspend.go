@@ -11,6 +11,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -70,7 +71,7 @@ func describeFirst(root ident.Root, list []*pb.StandingSuspension) (first *apiv1
 	for _, s := range list {
 		described := &apiv1.Suspension{
 			Root: root.Name(), Epoch: root.Epoch(), Number: s.Number,
-			SuspendedBy: s.Actor, Reason: s.Reason, SuspendedAt: formatTime(s.TimeMs),
+			SuspendedBy: s.Actor, Reason: revocation.Reason(s.Reason), SuspendedAt: formatTime(s.TimeMs),
 		}
 		if first == nil {
 			first = described

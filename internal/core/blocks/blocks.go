@@ -161,8 +161,9 @@ func Merge(lists []*pb.Blocks) (merged []*apiv1.Block) {
 	}
 	for _, b := range slices.Backward(slices.SortedFunc(maps.Values(newest), byAge)) {
 		merged = append(merged, &apiv1.Block{
-			Labels: b.Labels, BlockedBy: b.Actor, Reason: b.Reason, BlockedAt: revocation.Time(b.TimeMs),
-			Revision: b.Revision,
+			Labels: b.Labels, BlockedBy: b.Actor, Reason: revocation.Reason(b.Reason),
+			BlockedAt: revocation.Time(b.TimeMs),
+			Revision:  b.Revision,
 		})
 	}
 	return merged
@@ -190,7 +191,7 @@ func (b *Blocks) Set(
 			"no block has exactly the labels %s, so nothing was lifted; see ListBlocks", selector.Spell(s.Block.Labels))
 	case s.Revision != 0 && stored.GetStands() && stored.Revision != s.Revision:
 		return nil, reason.Invalid.Errorf("nothing was lifted, since %s has blocked these labels again: %.80q; "+
-			"look at that block first", stored.Actor, stored.Reason)
+			"look at that block first", stored.Actor, revocation.Reason(stored.Reason))
 	case s.Block.Stands && !stored.GetStands() && b.bytes+proto.Size(s.Block) > limits.Blocks:
 		return nil, reason.TooLarge.Errorf(
 			"the blocks that stand fill their %d MiB, so nothing was blocked or revoked; "+

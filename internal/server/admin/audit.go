@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -73,6 +74,13 @@ func (s *Server) ListAuditEvents(
 		other := request.Actor != "" && e.Actor != request.Actor || request.Action != "" && e.Action != request.Action
 		return e.TimeMs < request.SinceMs || other && e.Action != audit.Lost
 	})
+	for i, event := range reply.Events {
+		// An earlier release stored some secrets whole. A group may share its events, so they must not be changed.
+		if detail := revocation.Reason(event.Detail); detail != event.Detail {
+			reply.Events[i] = proto.CloneOf(event)
+			reply.Events[i].Detail = detail
+		}
+	}
 	if more {
 		data, err := proto.Marshal(cursor)
 		if err != nil {

@@ -3,7 +3,10 @@ package admin
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/secreturl"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
@@ -35,7 +38,14 @@ func (s *Server) ListTrusts(ctx context.Context, _ *apiv1.ListTrustsRequest) (*a
 	if err := s.require(ctx, access.Auditor); err != nil {
 		return nil, err
 	}
-	return &apiv1.ListTrustsResponse{Trusts: s.config.Cache.State().Trusts}, nil
+	list := &apiv1.ListTrustsResponse{Trusts: s.config.Cache.State().Trusts}
+	if s.require(ctx, access.Operator) != nil {
+		list = proto.CloneOf(list)
+		for _, trust := range list.Trusts {
+			trust.KeysUrl = secreturl.Hide(trust.KeysUrl)
+		}
+	}
+	return list, nil
 }
 
 // GetCaller implements apiv1.ClusterServer.

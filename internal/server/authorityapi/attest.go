@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/sinkapi"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -45,7 +46,7 @@ func (a *Server) AttestExit(ctx context.Context, r *apiv1.AttestExitRequest) (*a
 			}
 		}
 		if err := relay.LeastSettled(relay.Concurrently(len(exited), func(i int) error {
-			return a.markStopped(ctx, exited[i], actor, r.Note)
+			return a.markStopped(ctx, exited[i], actor, revocation.Reason(r.Note))
 		})); err != nil {
 			return nil, reason.OutcomeUnknown.Errorf("not every permit is known to be marked (%v); try again", err)
 		}

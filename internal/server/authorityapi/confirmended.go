@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -36,7 +37,8 @@ func (a *Server) ConfirmEnded(ctx context.Context, r *apiv1.ConfirmEndedRequest)
 		return relay.LeastSettled(relay.Concurrently(len(partitions), func(i int) error {
 			own := calls[partitions[i]]
 			word := &pb.ConfirmEnded{
-				AttemptIds: own.attemptIDs, LostCalls: own.lost, Actor: actor, Note: r.Note, DryRun: dryRun,
+				AttemptIds: own.attemptIDs, LostCalls: own.lost, Actor: actor, DryRun: dryRun,
+				Note: revocation.Reason(r.Note),
 			}
 			call := &relay.Call{To: partitions[i], Writes: !dryRun, Allowed: a.stillHas(ctx, access.Revoker)}
 			_, err := relay.Ask(ctx, a.config.Caller, word, call)

@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -36,7 +37,8 @@ func (a *Server) SignIndex(ctx context.Context, r *apiv1.SignIndexRequest) (*api
 func (a *Server) beginIndex(ctx context.Context, r *apiv1.SignIndexRequest) (certificate.Index, []ident.Root, error) {
 	actor, err := a.authorizeReadOf(ctx, r.Roots...)
 	index := certificate.Index{
-		Cluster: a.cluster, Incident: r.Incident, RequestedBy: actor, IssuedAt: time.Now().UTC().Format(time.RFC3339),
+		Cluster: a.cluster, Incident: revocation.Reason(r.Incident), RequestedBy: actor,
+		IssuedAt: time.Now().UTC().Format(time.RFC3339),
 	}
 	err = cmp.Or(err, checkEpochs(r.Roots), limits.OptionalText("incident", r.Incident, limits.Reason))
 	var roots []ident.Root
@@ -98,7 +100,7 @@ func (a *Server) takeWhole(
 	if err != nil {
 		return nil, err
 	}
-	index.Selection, index.Incident = whole.selection, cmp.Or(r.Incident, whole.selection.Reason)
+	index.Selection, index.Incident = whole.selection, cmp.Or(index.Incident, whole.selection.Reason)
 	for i, root := range whole.roots {
 		if isFinal(states[i]) {
 			final = append(final, root)

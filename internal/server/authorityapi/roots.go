@@ -36,6 +36,11 @@ var stateNames = slices.Concat(revocation.States, revocation.NarrowerStates)
 // CreateRoot implements apiv1.AuthorityServer.
 func (a *Server) CreateRoot(ctx context.Context, r *apiv1.CreateRootRequest) (*apiv1.RootGrant, error) {
 	actor, err := a.authorize(ctx, access.Issuer)
+	for name, value := range r.Labels {
+		if err == nil {
+			err = revocation.CheckNoSecret("a label", name+"="+value)
+		}
+	}
 	if err == nil {
 		r, err = a.withCallersLabels(ctx, r)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -42,7 +43,7 @@ func (a *Server) SettlePermit(ctx context.Context, r *apiv1.SettlePermitRequest)
 		return nil, err
 	}
 	op := sinkapi.OpOn(permits[0].ID, sink.Settle)
-	op.Outcome, op.ExternalRef, op.Payload = outcome, codec.BytesOf(r.ExternalRef), r.Result
+	op.Outcome, op.ExternalRef, op.Payload = outcome, codec.BytesOf(revocation.Reason(r.ExternalRef)), r.Result
 	return a.sendForPerson(ctx, permits[0].partition, op, actor, r.Note)
 }
 
@@ -54,7 +55,7 @@ func (a *Server) AmendOutcome(ctx context.Context, r *apiv1.AmendOutcomeRequest)
 	}
 	op := sink.Op{
 		Kind: sink.Amend, Key: codec.BytesOf(r.Key),
-		Outcome: ident.ParseOutcome(r.Outcome), ExternalRef: codec.BytesOf(r.ExternalRef),
+		Outcome: ident.ParseOutcome(r.Outcome), ExternalRef: codec.BytesOf(revocation.Reason(r.ExternalRef)),
 	}
 	if op.Outcome != ident.Committed && op.Outcome != ident.Failed {
 		return nil, reason.Invalid.Errorf("an outcome cannot be amended to %.40q; use committed or failed", r.Outcome)
@@ -115,7 +116,7 @@ func checkNote(note string) error {
 func (a *Server) sendForPerson(
 	ctx context.Context, partition *topology.Group, op sink.Op, actor, note string,
 ) (receipt *apiv1.Receipt, err error) {
-	op.SettledBy, op.Note = codec.BytesOf(actor), codec.BytesOf(note)
+	op.SettledBy, op.Note = codec.BytesOf(actor), codec.BytesOf(revocation.Reason(note))
 	call := &relay.Call{To: partition, Writes: true, Allowed: a.stillHas(ctx, access.Revoker)}
 	err = relay.Retry(ctx, call, func(time.Duration) error {
 		answer, err := a.config.Sinks.Send(partition, &op)

@@ -18,6 +18,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/audit"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -99,7 +100,8 @@ func (r *Receiver) record(ctx context.Context, p *apiv1.Provider, action, id, de
 	request := &pb.RecordEvent{
 		Id: fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q %q", action, p.Name, id))),
 		Event: &apiv1.AuditEvent{
-			TimeMs: time.Now().UnixMilli(), Actor: actorOf(p), Action: action, Target: p.Name, Detail: detail,
+			TimeMs: time.Now().UnixMilli(), Actor: actorOf(p), Action: action, Target: p.Name,
+			Detail: revocation.Reason(detail),
 		},
 	}
 	_, err := relay.Ask(ctx, r.config.Caller, request, &relay.Call{To: reportKeeper(r.config.Caller.Map())})

@@ -8,6 +8,7 @@ import (
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -73,7 +74,8 @@ func (c *spawnCheck) children(children []*apiv1.CarrierSpec) error {
 	}
 	for _, child := range children {
 		services, err := c.services(child.Services)
-		err = cmp.Or(limits.Text("a carrier's name", child.Name, limits.CarrierName), limits.Kind(child.Kind), err)
+		err = cmp.Or(limits.Text("a carrier's name", child.Name, limits.CarrierName), limits.Kind(child.Kind),
+			revocation.CheckNoSecret("a carrier's name", child.Name), err)
 		if err == nil && child.Kind == limits.StepKind {
 			err = c.takesSteps()
 		}

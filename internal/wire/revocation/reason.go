@@ -1,10 +1,51 @@
 package revocation
 
-import "regexp"
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"regexp"
+	"strings"
 
-// secret needs a length below which nothing gives access, since a name may well have such a prefix in it.
-var secret = regexp.MustCompile(`(rft1_|rfk_)[\w.~-]{31,}[\w-]`)
+	"github.com/rootfence/rootfence/reason"
+)
 
-// Reason returns a reason as it is stored: with only the prefix of each token and API key. Auditors read it,
-// and a pasted secret may still work.
-func Reason(given string) string { return secret.ReplaceAllString(given, "${1}…") }
+var (
+	// secret needs a length below which nothing gives access, since a name may well have such a prefix in it.
+	secret = regexp.MustCompile(`(rft1_|rfk_)[\w.~-]{31,}[\w-]`)
+	// dotted has any JSON Web Token, along with the words that a dot joins to it.
+	dotted = regexp.MustCompile(`[\w-]+(\.[\w-]+){2,}`)
+)
+
+// Reason returns a person's text, such as a reason or a note, as it is stored: with only the prefix of each token,
+// API key and JSON Web Token. Auditors read it, and a pasted secret may still work. The text never grows.
+func Reason(given string) string {
+	if strings.Contains(given, "rft1_") || strings.Contains(given, "rfk_") {
+		given = secret.ReplaceAllString(given, "${1}…")
+	}
+	if strings.Count(given, ".") >= 2 {
+		given = dotted.ReplaceAllStringFunc(given, hideWebToken)
+	}
+	return given
+}
+
+// CheckNoSecret refuses a name that Reason would change. A masked name could be another's.
+func CheckNoSecret(what, name string) error {
+	if Reason(name) == name {
+		return nil
+	}
+	return reason.Invalid.Errorf("%s has a token or an API key in it, which auditors could read; leave that out", what)
+}
+
+// hideWebToken goes by the claims, since other letters may stand straight before a token's header.
+func hideWebToken(word string) string {
+	parts := strings.Split(word, ".")
+	for i := 1; i < len(parts)-1; i++ {
+		claims, err := base64.RawURLEncoding.DecodeString(parts[i])
+		if err == nil && bytes.HasPrefix(bytes.TrimSpace(claims), []byte("{")) && json.Valid(claims) {
+			parts[i-1] = parts[i-1][:min(len(parts[i-1]), len("eyJ"))]
+			return strings.Join(parts[:i], ".") + "…"
+		}
+	}
+	return word
+}
