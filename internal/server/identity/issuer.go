@@ -13,6 +13,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/base/pause"
+	"github.com/rootfence/rootfence/internal/base/secreturl"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 )
@@ -70,9 +71,9 @@ func sourceOf(t *apiv1.Trust) source {
 type published struct {
 	Metadata
 	keys []jose.JSONWebKey
-	// asked is when the attempt that gave the keys began.
+	// asked is when the last attempt began.
 	asked time.Time
-	// err is why a later attempt failed.
+	// err is why that attempt failed, or may have missed a key.
 	err error
 }
 
@@ -92,10 +93,8 @@ func (f *follower) run(ctx context.Context, changed func()) {
 		web.TrustOnly(f.caPEM)
 	}
 	for {
-		next, err := f.fetch(ctx, web)
-		if err != nil {
-			next = *f.last.Load()
-			next.err = err
+		next := *f.last.Load()
+		if next.err = f.refresh(ctx, web, &next); next.err != nil {
 			nudge(f.wanted)
 		}
 		// Verdicts by a withdrawn key end before the new keys count, and so do those that were reached meanwhile.
@@ -114,21 +113,24 @@ func (f *follower) run(ctx context.Context, changed func()) {
 	}
 }
 
-func (s source) fetch(ctx context.Context, web *relay.Outside) (p published, err error) {
+// refresh leaves as it was whatever the issuer does not answer.
+func (s source) refresh(ctx context.Context, web *relay.Outside, p *published) (err error) {
 	p.asked = time.Now()
 	if s.discovers {
-		if p.Metadata, err = Discover(ctx, web, s.issuer); err != nil {
-			return p, err
+		metadata, err := Discover(ctx, web, s.issuer)
+		if err != nil {
+			return err
 		}
+		p.Metadata = metadata
 	}
 	address := cmp.Or(s.keysURL, p.KeysURL)
 	if err := limits.URL("the issuer's jwks_uri", address); err != nil {
-		return p, err
+		return err
 	}
-	if p.keys, err = web.FetchKeys(ctx, address); err != nil {
-		return p, fmt.Errorf("%s: %w", address, err)
+	if p.keys, err = web.FetchKeys(ctx, address, p.keys); err != nil {
+		return fmt.Errorf("%s: %w", secreturl.Hide(address), err)
 	}
-	return p, nil
+	return nil
 }
 
 func nudge(wanted chan<- struct{}) {

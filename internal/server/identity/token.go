@@ -3,7 +3,9 @@ package identity
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
@@ -19,7 +21,7 @@ import (
 const (
 	// maxToken leaves room for a call's other headers.
 	maxToken = 12 << 10
-	// publishing is how long after a token's "iat" its key is surely among the issuer's.
+	// publishing is how long after a token is first seen its key is surely among the issuer's.
 	publishing = 2 * time.Second
 )
 
@@ -28,11 +30,15 @@ var algorithms = []jose.SignatureAlgorithm{
 	jose.ES256, jose.ES384, jose.ES512, jose.EdDSA,
 }
 
+// callersTypes are the "typ" of the tokens that stand for a caller. Kubernetes sends none, and SPIFFE allows "JOSE".
+var callersTypes = []string{"", "jwt", "jose", "at+jwt"}
+
 // token is parsed, and not yet verified.
 type token struct {
 	jwt.Claims
 	signed *jose.JSONWebSignature
 	all    access.Claims
+	hash   [sha256.Size]byte
 }
 
 func parse(text string) (*token, error) {
@@ -41,7 +47,7 @@ func parse(text string) (*token, error) {
 			maxToken)
 	}
 	signed, err := jose.ParseSignedCompact(text, algorithms)
-	t := &token{signed: signed}
+	t := &token{signed: signed, hash: access.Hash(text)}
 	if err == nil {
 		payload := signed.UnsafePayloadWithoutVerification()
 		decoder := json.NewDecoder(bytes.NewReader(payload))
@@ -57,6 +63,9 @@ func parse(text string) (*token, error) {
 		return nil, reason.Unauthenticated.Errorf(`the token lacks "sub" or "exp"; send one that expires`)
 	case t.all["events"] != nil:
 		return nil, reason.Unauthenticated.Errorf("the token reports an event, such as a logout; send an ID token")
+	case !slices.Contains(callersTypes, relay.TypeOf(signed)):
+		return nil, reason.Unauthenticated.Errorf(`the token's "typ", %.60q, says that it has another purpose; `+
+			"send an ID token", relay.TypeOf(signed))
 	}
 	return t, nil
 }
@@ -96,13 +105,14 @@ func (v *Verifier) verify(trusts []*apiv1.Trust, text string) (*access.Identity,
 }
 
 // checkSignature calls a token forged only by keys that are newer than it, since its issuer may have changed them.
+// It goes by this node's clock alone.
 func (v *Verifier) checkSignature(trust *apiv1.Trust, t *token) error {
 	p, wanted := v.known(trust)
 	if _, ok := relay.SignedBy(p.keys, t.signed); ok {
 		return nil
 	}
 	nudge(wanted)
-	if p.keys == nil || p.err != nil || p.asked.Before(t.IssuedAt.Time().Add(publishing)) {
+	if seen := v.doubted.firstSeen(t.hash); p.err != nil || p.asked.Before(seen.Add(publishing)) {
 		return reason.Unavailable.Errorf("this node has not yet fetched the key of %s that signed the token; "+
 			"try again, or have an operator run `rootfence status`", trust.Issuer)
 	}

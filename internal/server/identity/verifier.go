@@ -35,6 +35,26 @@ type Verifier struct {
 	state     func() *pb.ControlState
 	followers atomic.Pointer[map[source]*follower]
 	verdicts  atomic.Pointer[verdicts]
+	doubted   doubts
+}
+
+// doubts has the time at which each token came that no known key has signed. Anyone can send such tokens, so it is
+// emptied when it is full, which only puts off their refusal.
+type doubts struct {
+	mu    sync.Mutex
+	since map[[sha256.Size]byte]time.Time
+}
+
+func (d *doubts) firstSeen(token [sha256.Size]byte) time.Time {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if _, seen := d.since[token]; !seen {
+		if d.since == nil || len(d.since) == maxVerdicts {
+			d.since = map[[sha256.Size]byte]time.Time{}
+		}
+		d.since[token] = time.Now()
+	}
+	return d.since[token]
 }
 
 // verdicts spares most calls the check of a signature. It is dropped when it is full, and after each fetch of keys.

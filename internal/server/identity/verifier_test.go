@@ -139,3 +139,27 @@ func TestNoCallWaitsForAnIssuerThatHangs(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestANewKeyIsFoundWhateverTheIssuersClockSays(t *testing.T) {
+	r := newRig(t)
+	if err := r.check(r.sign(r.key.Load(), nil)); err != nil {
+		t.Fatal(err)
+	}
+	r.key.Store(newKey())
+	if err := r.check(r.sign(r.key.Load(), claims{"iat": nil})); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestATokenForAnotherPurposeIsNoIdentity(t *testing.T) {
+	for typ, passes := range map[jose.ContentType]bool{
+		"JWT": true, "application/at+JWT": true, "global-token-revocation+jwt": false, "logout+jwt": false,
+	} {
+		key := jose.SigningKey{Algorithm: jose.EdDSA, Key: *newKey()}
+		signer, _ := jose.NewSigner(key, new(jose.SignerOptions).WithType(typ))
+		text, _ := jwt.Signed(signer).Claims(claims{"sub": "user:1", "exp": 1}).Serialize()
+		if _, err := parse(text); (err == nil) != passes {
+			t.Errorf("with the typ %s: %v", typ, err)
+		}
+	}
+}

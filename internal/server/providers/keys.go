@@ -39,7 +39,7 @@ type keySource struct {
 	last     atomic.Pointer[fetched]
 }
 
-// fetched is an attempt to fetch keys. One that failed has the keys from before it.
+// fetched is an attempt to fetch keys. One that failed has those that are still to be used.
 type fetched struct {
 	began time.Time
 	keys  []jose.JSONWebKey
@@ -94,9 +94,7 @@ func (c *keyCache) fetchedSince(ctx context.Context, source *keySource, since ti
 	}
 	next := &fetched{began: time.Now()}
 	// Others wait for this attempt too.
-	if next.keys, next.err = c.web.FetchKeys(context.WithoutCancel(ctx), source.url); next.err != nil {
-		next.keys = last.keys
-	}
+	next.keys, next.err = c.web.FetchKeys(context.WithoutCancel(ctx), source.url, last.keys)
 	source.last.Store(next)
 	return next
 }

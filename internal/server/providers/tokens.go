@@ -16,6 +16,7 @@ import (
 	"github.com/go-jose/go-jose/v4/jwt"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
@@ -93,15 +94,14 @@ func (r *Receiver) verifySignature(ctx context.Context, p *apiv1.Provider, text,
 	}
 	c := &claims{}
 	malformed := json.Unmarshal(payload, c)
-	typ, _ := token.Signatures[0].Header.ExtraHeaders[jose.HeaderType].(string)
-	kind := strings.TrimPrefix(strings.ToLower(typ), "application/")
+	kind := relay.TypeOf(token)
 	// Providers older than the standard give their events no type of their own. No other token has events.
 	untypedEvent := (kind == "jwt" || kind == "") && len(c.Events) > 0
 	if kind != wantType && (!untypedEvent || wantType != eventType) {
 		if kind != eventType && kind != revocationType && len(c.Events) == 0 {
 			c = nil // Any user can get an ID token.
 		}
-		return c, unauthorized(invalidRequest, "the token's typ is %.60q; send one whose typ is %s", typ, wantType)
+		return c, unauthorized(invalidRequest, "the token's typ is %.60q; send one whose typ is %s", kind, wantType)
 	}
 	if malformed != nil {
 		return c, unauthorized(invalidRequest, "the token's claims are malformed: %.200s", malformed.Error())
