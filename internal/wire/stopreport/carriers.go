@@ -100,6 +100,29 @@ func (c carriers) acting(r *apiv1.Revocation) []*apiv1.SharedCarrier {
 	})
 }
 
+// unnamedRebound returns the rebound carriers that the epoch only counts, as far as the shared ones show them.
+func (c carriers) unnamedRebound(r *apiv1.Revocation) (rebound []*apiv1.Survivor) {
+	unnamed, others := int(r.Rebound), slices.Clone(c.byEpoch[revocation.Name(r)])
+	for _, s := range r.Survivors {
+		others = slices.DeleteFunc(others, func(other *apiv1.SharedCarrier) bool { return other.Id == s.Carrier })
+		if s.Bucket == string(certificate.Rebound) {
+			unnamed--
+		}
+	}
+	if len(others) != unnamed {
+		others = slices.DeleteFunc(others, func(other *apiv1.SharedCarrier) bool {
+			return other.Keeper == nil || other.Keeper.State == UnknownHolder
+		})
+	}
+	if len(others) > unnamed {
+		return nil // Some of them are indeterminate.
+	}
+	for _, other := range others {
+		rebound = append(rebound, &apiv1.Survivor{Carrier: other.Id, Bucket: string(certificate.Rebound)})
+	}
+	return rebound
+}
+
 func (c carriers) actingDespiteSuspension(set epochs) int {
 	acting := map[string]bool{}
 	for _, r := range set {

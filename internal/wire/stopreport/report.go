@@ -44,13 +44,13 @@ type Counts struct {
 
 func holdOf(r *apiv1.Revocation) string { return r.Suspension.GetState() }
 
-// Counts adds the epochs up. A survivor that several of them name counts once.
+// Counts adds the epochs up. A survivor that several of them are known to have counts once.
 func (report Report) Counts() (c Counts) {
-	named := map[[2]string]bool{}
+	named, known := map[[2]string]bool{}, report.carriers()
 	for _, r := range report.Epochs {
 		c.Rebound += int(r.Rebound)
 		c.Indeterminate += int(r.Indeterminate)
-		for _, s := range r.Survivors {
+		for _, s := range slices.Concat(r.Survivors, known.unnamedRebound(r)) {
 			switch key := [2]string{s.Carrier, s.Bucket}; {
 			case !named[key]:
 				named[key] = true
