@@ -199,8 +199,12 @@ func (r *signaler) selectSubject(request *pb.SelectSubject, reply replica.Answer
 			page.NewestMs = max(page.NewestMs, record.GetCreatedMs())
 			matches := func(l *pb.SubjectLabel) bool { return isOfSubject(record.Labels, l) }
 			early := request.BeforeMs == 0 || record.GetCreatedMs() < request.BeforeMs
-			if isLive(record) && early && slices.ContainsFunc(request.Labels, matches) {
+			switch {
+			case record == nil || !early || !slices.ContainsFunc(request.Labels, matches):
+			case isLive(record):
 				page.Roots = append(page.Roots, []byte(root))
+			case !record.Final && record.Stop == nil: // A stop's permits are its root's too.
+				page.Pending = append(page.Pending, []byte(root))
 			}
 		}
 		if len(candidates) == pageReads {

@@ -25,6 +25,7 @@ import (
 func (a *Server) ListPermits(
 	ctx context.Context, r *apiv1.ListPermitsRequest,
 ) (*apiv1.ListPermitsResponse, error) {
+	ctx = a.withStanding(ctx)
 	if err := a.mayRead(ctx, &apiv1.RootEpoch{Root: r.Root}); err != nil {
 		return nil, err
 	}
@@ -33,6 +34,9 @@ func (a *Server) ListPermits(
 		return nil, err
 	}
 	page, err := a.config.Sinks.Permits(ctx, r, partitions)
+	if err == nil {
+		page.Permits, err = a.visiblePermits(ctx, page.Permits)
+	}
 	if err := cmp.Or(err, a.checkKey(ctx)); err != nil { // It may have waited.
 		return nil, err
 	}

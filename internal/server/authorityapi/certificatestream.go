@@ -33,13 +33,14 @@ const (
 func (a *Server) StreamCertificates(
 	r *apiv1.StreamCertificatesRequest, s apiv1.Authority_StreamCertificatesServer,
 ) error {
-	if err := cmp.Or(a.mayRead(s.Context(), r.Roots...), checkEpochs(r.Roots)); err != nil {
+	ctx := a.withStanding(s.Context())
+	if err := cmp.Or(a.mayRead(ctx, r.Roots...), checkEpochs(r.Roots)); err != nil {
 		return err
 	}
 	if !allHaveEpochs(r.Roots) {
 		return errNoEpoch
 	}
-	stream := a.openStream(s.Context(), func(e *apiv1.RevokeEvent) error {
+	stream := a.openStream(ctx, func(e *apiv1.RevokeEvent) error {
 		return s.Send(cmp.Or(e.Certificate, &apiv1.StreamedCertificate{}))
 	})
 	defer stream.close()

@@ -225,3 +225,15 @@ func (a *Server) visibleRoots(
 	}
 	return visible, len(sorted.undecided), err
 }
+
+// visiblePermits returns those of a list that the caller may read. A root's earlier epoch may be another issuer's.
+func (a *Server) visiblePermits(ctx context.Context, permits []*apiv1.Permit) ([]*apiv1.Permit, error) {
+	limit := a.reachOf(ctx, access.Auditor)
+	if limit == nil {
+		return permits, nil
+	}
+	sorted, err := a.sortByReach(ctx, limit, distinct(rootsOf(permits)))
+	return slices.DeleteFunc(slices.Clone(permits), func(p *apiv1.Permit) bool {
+		return !slices.Contains(sorted.own, ident.NewRoot(p.Root, p.Epoch))
+	}), cmp.Or(err, sorted.doubt)
+}

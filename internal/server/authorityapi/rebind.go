@@ -49,6 +49,7 @@ func (i rebindItem) home() ident.Slot { return i.carriers[i.place].Home() }
 
 // Rebind implements apiv1.AuthorityServer.
 func (a *Server) Rebind(ctx context.Context, r *apiv1.RebindRequest) (*apiv1.RebindResponse, error) {
+	ctx = a.withStanding(ctx)
 	actor, err := a.authorize(ctx, access.Issuer)
 	if err != nil {
 		return nil, err
@@ -63,6 +64,7 @@ func (a *Server) Rebind(ctx context.Context, r *apiv1.RebindRequest) (*apiv1.Reb
 
 // RebindBatch changes nothing if any of the requests is malformed.
 func (a *Server) RebindBatch(ctx context.Context, r *apiv1.RebindBatchRequest) (*apiv1.RebindBatchResponse, error) {
+	ctx = a.withStanding(ctx)
 	actor, err := a.authorize(ctx, access.Issuer)
 	if err != nil {
 		return nil, err

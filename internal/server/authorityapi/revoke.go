@@ -52,6 +52,7 @@ func (a *Server) hearsEach(l listener) bool {
 
 // revoke takes a nil listener too.
 func (a *Server) revoke(ctx context.Context, r *apiv1.RevokeRequest, tell listener) (*apiv1.RevokeResponse, error) {
+	ctx = a.withStanding(ctx)
 	actor, err := a.authorize(ctx, access.Revoker, access.LimitedRevoker)
 	if err != nil {
 		return nil, a.keepInDoubt(ctx, r, err)

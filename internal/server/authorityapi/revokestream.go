@@ -16,7 +16,7 @@ func (a *Server) RevokeAndCertify(r *apiv1.RevokeRequest, out apiv1.Authority_Re
 	if r.DryRun {
 		return reason.Invalid.Errorf("a dry run has no certificates; send it to Revoke")
 	}
-	ctx := out.Context()
+	ctx := a.withStanding(out.Context())
 	s := &revokeStream{certificateStream: a.openStream(ctx, out.Send), queues: map[topology.GroupID]*rootQueue{}}
 	defer s.close()
 	s.until = time.Now().Add(waitOf(ctx, r.WaitMs))

@@ -41,8 +41,12 @@ func (a *Server) CreateRoot(ctx context.Context, r *apiv1.CreateRootRequest) (*a
 			err = revocation.CheckNoSecret("a label", name+"="+value)
 		}
 	}
+	var fixed map[string]string
 	if err == nil {
-		r, err = a.withCallersLabels(ctx, r)
+		fixed, err = a.config.Access.Labels(rpc.Key(ctx))
+	}
+	if err == nil {
+		r, err = withCallersLabels(r, fixed)
 	}
 	if err != nil {
 		return nil, err
@@ -51,7 +55,11 @@ func (a *Server) CreateRoot(ctx context.Context, r *apiv1.CreateRootRequest) (*a
 	if err := cmp.Or(checkRoot(r.Root), checkLabels(r.Labels), err); err != nil {
 		return nil, err
 	}
-	return a.grant(ctx, &pb.Authorize{Root: r.Root, Services: services, Labels: r.Labels, Actor: actor, TtlMs: r.TtlMs})
+	request := &pb.Authorize{Root: r.Root, Services: services, Labels: r.Labels, Actor: actor, TtlMs: r.TtlMs}
+	if a.ordersRequests() {
+		request.CallersLabels = fixed
+	}
+	return a.grant(ctx, request)
 }
 
 // Reauthorize implements apiv1.AuthorityServer.
@@ -74,6 +82,7 @@ func (a *Server) Reauthorize(ctx context.Context, r *apiv1.ReauthorizeRequest) (
 }
 
 func (a *Server) grant(ctx context.Context, request *pb.Authorize) (*apiv1.RootGrant, error) {
+	ctx = a.withStanding(ctx)
 	request.Rights = a.config.Access.Rights(rpc.Key(ctx))
 	call := &relay.Call{To: a.shardOf(request.Root), Writes: true, Allowed: a.stillHas(ctx, access.Issuer)}
 	if before := a.config.BeforeRoot; before != nil {

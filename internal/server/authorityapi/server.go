@@ -7,7 +7,6 @@ package authorityapi
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -133,30 +132,3 @@ func (a *Server) authorizeRead(ctx context.Context) error {
 	_, err := a.authorize(ctx, access.Auditor, access.Revoker)
 	return err
 }
-
-// checkKey is for a read that has waited, or a stream. A key's roles never change, but it can be revoked.
-func (a *Server) checkKey(ctx context.Context) error {
-	_, err := a.authorize(ctx, access.Auditor, access.Revoker, access.LimitedRevoker)
-	return err
-}
-
-// stillHas is the relay.Call.Allowed of a change that lets something go on, or puts a person's word on record.
-// A key that is revoked while such a call waits gets no further attempt. Cuts and suspensions go on.
-func (a *Server) stillHas(ctx context.Context, anyOf ...access.Role) func() error {
-	return func() error {
-		_, err := a.authorize(ctx, anyOf...)
-		return err
-	}
-}
-
-// checkKeyAfter withholds the answer of a change that has waited, if its key has been revoked meanwhile.
-// The change has been made, so the error must not be one that says that nothing has.
-func (a *Server) checkKeyAfter(ctx context.Context) error {
-	if !errors.Is(a.checkKey(ctx), reason.Unauthenticated) {
-		return nil
-	}
-	return errRevokedMeanwhile
-}
-
-var errRevokedMeanwhile = reason.OutcomeUnknown.Errorf(
-	"the key was revoked while this call waited, so it is not told the outcome; what the call has changed stands")

@@ -23,6 +23,7 @@ import (
 
 // RevokeCarrier implements apiv1.AuthorityServer.
 func (a *Server) RevokeCarrier(ctx context.Context, r *apiv1.RevokeCarrierRequest) (*apiv1.RevokeResponse, error) {
+	ctx = a.withStanding(ctx)
 	actor, err := a.authorize(ctx, access.Revoker, access.LimitedRevoker)
 	if err := cmp.Or(err, limits.OptionalText("reason", r.Reason, limits.Reason),
 		a.requireSixthVersion("the stop of a carrier")); err != nil {

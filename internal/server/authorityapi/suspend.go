@@ -24,6 +24,7 @@ import (
 
 // Suspend implements apiv1.AuthorityServer.
 func (a *Server) Suspend(ctx context.Context, r *apiv1.SuspendRequest) (*apiv1.SuspendResponse, error) {
+	ctx = a.withStanding(ctx)
 	selection := &apiv1.RevokeRequest{Roots: r.Roots, Labels: r.Labels, Issuer: r.Issuer, RequestId: r.RequestId}
 	actor, err := a.authorizeSuspension(ctx, selection, !allHaveEpochs(r.Roots))
 	if err := cmp.Or(err, limits.OptionalText("reason", r.Reason, limits.Reason)); err != nil {
@@ -124,6 +125,7 @@ func spellStep(state *apiv1.Revocation) string {
 
 // Resume implements apiv1.AuthorityServer.
 func (a *Server) Resume(ctx context.Context, r *apiv1.ResumeRequest) (*apiv1.ResumeResponse, error) {
+	ctx = a.withStanding(ctx)
 	selection := &apiv1.RevokeRequest{Roots: r.Roots, Labels: r.Labels, Issuer: r.Issuer, RequestId: r.RequestId}
 	actor, err := a.authorizeSuspension(ctx, selection, len(r.Roots) == 0)
 	if err != nil {

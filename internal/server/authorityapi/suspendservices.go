@@ -23,6 +23,7 @@ import (
 func (a *Server) SuspendServices(
 	ctx context.Context, r *apiv1.SuspendServicesRequest,
 ) (*apiv1.ServiceSuspensions, error) {
+	ctx = a.withStanding(ctx)
 	actor, err := a.authorizeForServices(ctx, r, r.RequestId)
 	if err := cmp.Or(err, limits.OptionalText("reason", r.Reason, limits.Reason)); err != nil {
 		return nil, err
@@ -103,6 +104,7 @@ func spellStrays(s *apiv1.ServiceSuspension) string {
 func (a *Server) ResumeServices(
 	ctx context.Context, r *apiv1.ResumeServicesRequest,
 ) (*apiv1.ServiceSuspensions, error) {
+	ctx = a.withStanding(ctx)
 	actor, err := a.authorizeForServices(ctx, r, r.RequestId)
 	err = cmp.Or(err, a.checkCondition("a suspension's number", r.Suspension))
 	if err := cmp.Or(err, limits.OptionalText("suspendedBy", r.SuspendedBy, 4*limits.Reason)); err != nil {

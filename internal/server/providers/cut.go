@@ -29,6 +29,8 @@ type cutter struct {
 	digest, labelled, token []byte
 	// boundKey is the digest under which each shard has the signal's bound.
 	boundKey []byte
+	// pending has, after cutAll, the subject's epochs that had been cut before, and under which a call may still land.
+	pending []ident.Root
 }
 
 func (c *cutter) digests() [][]byte {
@@ -64,11 +66,12 @@ func (c *cutter) begin(ctx context.Context) (err error) {
 }
 
 func (c *cutter) cutAll(ctx context.Context, shards []*topology.Group) ([]ident.Root, error) {
-	cut := make([][]ident.Root, len(shards))
+	cut, pending := make([][]ident.Root, len(shards)), make([][]ident.Root, len(shards))
 	errs := relay.Concurrently(len(shards), func(i int) (err error) {
-		cut[i], err = c.cutIn(ctx, shards[i])
+		cut[i], pending[i], err = c.cutIn(ctx, shards[i])
 		return err
 	})
+	c.pending = slices.Concat(pending...)
 	if errors.Is(errors.Join(errs...), errRepeated) {
 		return nil, errRepeated
 	}
@@ -76,10 +79,10 @@ func (c *cutter) cutAll(ctx context.Context, shards []*topology.Group) ([]ident.
 }
 
 // cutIn cuts one shard's matching roots, a page at a time.
-func (c *cutter) cutIn(ctx context.Context, shard *topology.Group) (cut []ident.Root, err error) {
+func (c *cutter) cutIn(ctx context.Context, shard *topology.Group) (cut, pending []ident.Root, err error) {
 	beforeMs, err := bounds{c.caller}.fix(ctx, shard, c.boundKey, c.signal.deliveryKeys)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if !c.signal.before.IsZero() {
 		issuedMs := max(c.signal.before.UnixMilli(), 1)
@@ -94,19 +97,22 @@ func (c *cutter) cutIn(ctx context.Context, shard *topology.Group) (cut []ident.
 			err = c.checkNotDone(ctx)
 		}
 		if err != nil {
-			return cut, err
+			return cut, pending, err
 		}
 		for roots := range slices.Chunk(page.Roots, rootsPerCut) {
 			request := &pb.Cut{Roots: roots, Actor: c.actor, Reason: c.signal.reason()}
 			if _, err := relay.Ask(ctx, c.caller, request, call); err != nil {
-				return cut, err
+				return cut, pending, err
 			}
 		}
 		for _, key := range page.Roots {
 			cut = append(cut, ident.Root(key))
 		}
+		for _, key := range page.Pending {
+			pending = append(pending, ident.Root(key))
+		}
 		if after = page.Next; len(after) == 0 {
-			return cut, nil
+			return cut, pending, nil
 		}
 	}
 }

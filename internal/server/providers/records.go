@@ -62,7 +62,7 @@ func (s *signal) name() string {
 }
 
 // recordStop puts into the audit log the report that a command would print, of what this attempt and any earlier one
-// have cut. It returns those epochs, or an error if the log may lack the report.
+// have cut, and of the subject's pending epochs. It returns the cut ones, or an error if the log may lack the report.
 func (r *Receiver) recordStop(
 	ctx context.Context, p *apiv1.Provider, c *cutter, cut []ident.Root,
 ) ([]ident.Root, error) {
@@ -76,7 +76,8 @@ func (r *Receiver) recordStop(
 	// The cuts stand, so a report that cannot be made is no reason to have the signal sent again.
 	parts := []string{"it has cut " + phrase.SomeOf(cut, ident.Root.String),
 		"what still acts could not be found out, so see `rootfence incident list`"}
-	if report, err := r.config.StopReport(asking, cut, reportWait); err == nil && unlisted == nil {
+	reported := slices.Compact(slices.Sorted(slices.Values(slices.Concat(cut, c.pending))))
+	if report, err := r.config.StopReport(asking, reported, reportWait); err == nil && unlisted == nil {
 		parts = append([]string{report.Summary}, report.Findings...)
 	}
 	text := c.signal.name() + ": " + strings.Join(parts, "; ")

@@ -136,7 +136,7 @@ type Authorize struct {
 	TtlMs   uint32            `protobuf:"varint,100,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// Only in the shard's own log, for an epoch that expires: the time on the shard's clock.
 	ClockMs int64 `protobuf:"varint,101,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
-	// From version 7, with after_epoch: the labels that the caller's identity fixes.
+	// From version 7: the labels that the caller's identity fixes.
 	CallersLabels map[string]string `protobuf:"bytes,700,rep,name=callers_labels,json=callersLabels,proto3" json:"callers_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -158,7 +158,9 @@ type SubjectPage struct {
 	// The next request's "after". Empty at the end.
 	Next []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// Since version 5. When the newest of the page's epochs began, whether or not it matches.
-	NewestMs      int64 `protobuf:"varint,3,opt,name=newest_ms,json=newestMs,proto3" json:"newest_ms,omitempty"`
+	NewestMs int64 `protobuf:"varint,3,opt,name=newest_ms,json=newestMs,proto3" json:"newest_ms,omitempty"`
+	// Since version 7. The matching epochs that are cut already, and whose revokes are pending.
+	Pending       [][]byte `protobuf:"bytes,4,rep,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,13 @@ func (x *SubjectPage) GetNewestMs() int64 {
 		return x.NewestMs
 	}
 	return 0
+}
+
+func (x *SubjectPage) GetPending() [][]byte {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
 }
 
 // Since version 5. Fixes which of this shard's epochs a signal reaches. Reply: FixSignal, as first stored.
@@ -553,11 +562,12 @@ const file_rootfence_internal_v1_signals_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x1f\n" +
 	"\vignore_case\x18\x03 \x01(\bR\n" +
 	"ignoreCase\x12\x16\n" +
-	"\x06unless\x18\x04 \x01(\tR\x06unless\"T\n" +
+	"\x06unless\x18\x04 \x01(\tR\x06unless\"n\n" +
 	"\vSubjectPage\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x1b\n" +
-	"\tnewest_ms\x18\x03 \x01(\x03R\bnewestMs\"\x85\x01\n" +
+	"\tnewest_ms\x18\x03 \x01(\x03R\bnewestMs\x12\x18\n" +
+	"\apending\x18\x04 \x03(\fR\apending\"\x85\x01\n" +
 	"\tFixSignal\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1b\n" +
 	"\tbefore_ms\x18\x02 \x01(\x03R\bbeforeMs\x12C\n" +
