@@ -171,10 +171,10 @@ func writeDeclarations(w io.Writer, service *apiv1.Service) error {
 	if !service.External {
 		return nil
 	}
-	var offers [][2]string
+	var offers [][2]any
 	offer := func(missing bool, flag, buys string) {
 		if missing {
-			offers = append(offers, [2]string{"  " + flag, buys})
+			offers = append(offers, [2]any{indented{"  ", flag}, buys})
 		}
 	}
 	offer(!declared.IsFinal(d, 500), "--final-status 500",

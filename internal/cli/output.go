@@ -34,14 +34,21 @@ func newTable(w io.Writer, headings ...any) *table {
 	return t
 }
 
+// indented is a cell whose first spaces are layout, and no part of its text.
+type indented struct{ indent, text string }
+
 // row adds cells, which may be users' text. A []string is joined by commas, and an empty cell shows as a dash.
 func (t *table) row(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
+		indent := ""
+		if nested, ok := cell.(indented); ok {
+			indent, cell = nested.indent, nested.text
+		}
 		if list, ok := cell.([]string); ok {
 			cell = selector.SpellList(list)
 		}
-		texts[i] = incident.ShowEnds(certificate.Printable(fmt.Sprint(cell)))
+		texts[i] = indent + incident.ShowEnds(certificate.Printable(fmt.Sprint(cell)))
 		if texts[i] == "" {
 			texts[i] = "-"
 		}

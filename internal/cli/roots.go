@@ -261,7 +261,7 @@ func writeCarrierTree(w io.Writer, carriers []*apiv1.Carrier, activity *apiv1.Ac
 		}
 		for _, c := range children[parent] {
 			cells := []any{
-				indent + c.Name + endedText(c), c.Id, c.Kind, c.Services, yesOrBlank(c.Shared),
+				indented{indent, c.Name + endedText(c)}, c.Id, c.Kind, c.Services, yesOrBlank(c.Shared),
 				countsText(done[c.Id]), effectText(lastEffect(done[c.Id])),
 			}
 			rows.row(cells[:len(headings)]...)

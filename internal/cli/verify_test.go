@@ -89,9 +89,9 @@ func TestVerifyCommand(t *testing.T) {
 		"amended, with rows of the first format": {
 			[]string{v + "amended.dsse.json", "--ledger", v + "amended.jsonl"}, 3, "on the word of ann",
 		},
-		"bundle":      {[]string{vectorBundle(t, true)}, 0, "1 of 1 quiescent"},
-		"first index": {[]string{vectorBundle(t, true)}, 0, "completeness not stated"},
-		"bundle tree": {[]string{vectorBundle(t, true), "--tree"}, 0, "refund (call"},
+		"bundle":      {[]string{vectorBundle(t, true)}, 3, "1 of 1 quiescent"},
+		"first index": {[]string{vectorBundle(t, true)}, 3, "completeness not stated"},
+		"bundle tree": {[]string{vectorBundle(t, true), "--tree"}, 3, "refund (call"},
 		"bundle and ledger": {
 			[]string{vectorBundle(t, true), "--ledger", v + "forced.jsonl"}, 1, "the ledger does not match",
 		},

@@ -83,10 +83,10 @@ func takeOver(t *testing.T, r release, end string) {
 	// A bundle holds each exported row, old or new, against its certificate's digests.
 	s.announcePorts()
 	must.Get(s.Run(append([]string{"bundle", "--out", "after.zip"}, certified...)...))
-	// These roots are not one incident, so the status is 3 once the map's version has risen.
+	// These roots are not one incident, so the status is 3, whether or not the map's version has risen.
 	said, err := s.Run("verify", "after.zip", "--trust", "trust.json")
 	if !strings.Contains(said, fmt.Sprintf("%d of %[1]d quiescent", len(certified))) ||
-		(err != nil) != strings.Contains(said, "a list chosen by") || strings.Contains(said, "NOT checked") {
+		err == nil || strings.Contains(said, "NOT checked") {
 		t.Errorf("verify says: %s", said)
 	}
 

@@ -1,6 +1,7 @@
 package blocks
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -46,5 +47,12 @@ func TestABlockTakesBothFormsOfANameSinceVersion5(t *testing.T) {
 	fourth, fifth := b.Check("r", other, topology.FourthVersion), b.Check("r", other, topology.FifthVersion)
 	if fourth != nil || fifth == nil || b.Check("r", own, topology.FourthVersion) == nil {
 		t.Errorf("of the other form, version 4 says %v, and version 5 %v", fourth, fifth)
+	}
+}
+
+func TestAnEarlierReleasesReasonIsListedWithoutItsSecret(t *testing.T) {
+	old := &pb.BlockRecord{Revision: 1, Reason: "leaked rfk_" + strings.Repeat("0", 64)}
+	if got := Merge([]*pb.Blocks{{Blocks: []*pb.BlockRecord{old}}})[0].Reason; got != "leaked rfk_…" {
+		t.Errorf("the reason is listed as %q", got)
 	}
 }

@@ -41,11 +41,15 @@ func CheckNoSecret(what, name string) error {
 func hideWebToken(word string) string {
 	parts := strings.Split(word, ".")
 	for i := 1; i < len(parts)-1; i++ {
-		claims, err := base64.RawURLEncoding.DecodeString(parts[i])
-		if err == nil && bytes.HasPrefix(bytes.TrimSpace(claims), []byte("{")) && json.Valid(claims) {
+		if encodesObject(parts[i]) && !encodesObject(parts[i+1]) {
 			parts[i-1] = parts[i-1][:min(len(parts[i-1]), len("eyJ"))]
 			return strings.Join(parts[:i], ".") + "…"
 		}
 	}
 	return word
+}
+
+func encodesObject(part string) bool {
+	text, err := base64.RawURLEncoding.DecodeString(part)
+	return err == nil && bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) && json.Valid(text)
 }

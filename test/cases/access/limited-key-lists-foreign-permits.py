@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Of another key's earlier epoch, a limited revoker learns only whether that is pending or forced.
 
 --control leaves out the new epoch that the limited key issues.

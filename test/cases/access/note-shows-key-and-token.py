@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A key or a token that is pasted into a note does not reach auditors or the archive, as it does not from a reason.
 
 --control pastes both into the revoke's reason instead.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """`verify` does not exit 0 for a bundle that has two of an incident's three roots.
 
 Release 0.5.0 ($ROOTFENCE_0_5) makes the bundle. --control has this release make it.

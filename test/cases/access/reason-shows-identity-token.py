@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A reason goes into the certificates with only the prefix of any token or API key, also of an identity's token.
 
 --control pastes an API key in its place.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A genuine token by an issuer's new key gets UNAVAILABLE until the node has that key, and never the final UNAUTHENTICATED.
 
 The issuer's clock is 20 s behind, which is within the 30 s that nodes allow. With the argument `no-iat`, the token

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The report on a provider's signal names a call of the person's that may still land.
 
 One of her two roots has ended itself just before the event, and has an open permit. --control leaves that root live.

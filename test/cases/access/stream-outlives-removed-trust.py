@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Once `identity remove` has ended the trust that let a token read a root, its open stream gets nothing more of that root.
 
 The token also matches a second trust, which lets it stop only its own roots. --control leaves that trust out.

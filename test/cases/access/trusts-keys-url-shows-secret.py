@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The secret in a trust's --keys-url, which the audit log and the archive hide, is shown to no key below an operator's.
 
 --control gives the same URL to a provider in place of a trust.

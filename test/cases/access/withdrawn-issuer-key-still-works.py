@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node keeps an issuer's last keys only while the issuer is down. A key that a healthy issuer has withdrawn ends.
 
 The issuer withdraws its only key, and publishes an empty set. With the argument `many` it publishes 33 other keys.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A person adds a column "Outcome" to a CSV export, and writes there that one call failed and one committed.
 `permit amend --outcome failed` must not amend the committed one. With --control they write into the export's own column."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A call is not processed, as with a 429, and its retry with the same key ends as unknown. `permit amend --from` must take
 that unknown row of the export. With --control there is no first attempt."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A root is resumed while its only service is suspended. The help promises "0 if every service takes the tokens again", so the
 command must exit otherwise, or name that service. With --control the service is not suspended."""
 

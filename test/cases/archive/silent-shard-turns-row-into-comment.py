@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """`root list --csv` has the root "#4711 refund", whose shard then falls silent. `revoke --from` that list must exit 1, since
 that root is not cut. With --control the root's id lacks the "#"."""
 

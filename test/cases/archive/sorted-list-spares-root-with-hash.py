@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Two outputs of `root list --csv` are merged as `sort -u` does, which puts the row of the root "#4711" above the header.
 `revoke --from` must take that root or refuse the list. With --control the lists are joined without sorting."""
 

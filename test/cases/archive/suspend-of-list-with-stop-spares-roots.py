@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A list has a live root, and a stop that is pending under another root. `suspend --from` must suspend the live root, as it
 does when the stop is acknowledged, which it is with --control."""
 

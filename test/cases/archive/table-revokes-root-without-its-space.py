@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The text table of `root list` has only the root "run-1 ", with a space at its end. `revoke --from` that table must not
 take the root "run-1" in its place. With --control the list is CSV."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An issuer is both a provider and a trust, with one audience. The bearer token of a Global Token Revocation, which has
 been used, is sent as an identity. --control gives the trust another audience.
 """

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A revoke of two roots that share twelve rebound carriers counts twelve. --control shares three."""
 
 import re

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An operator wants revokers to be in two groups, repeats --claim as its help says, and follows the error's advice."""
 
 from issuer import Issuer, person

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A provider publishes two keys, and the thumbprint of the one that signs ends in "=". It then disables a person."""
 
 import time

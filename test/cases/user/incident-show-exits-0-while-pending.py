@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """`incident show` exits 0 while an effect may still land. In the control no call is left open."""
 
 from rig import CONTROL, main, need

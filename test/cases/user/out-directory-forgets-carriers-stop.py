@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """`--from DIR` leaves out the stops that `revoke --carrier --out DIR` made. The control revokes the whole root instead."""
 
 from rig import CONTROL, main, need

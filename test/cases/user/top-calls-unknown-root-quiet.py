@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """`top --root` reports no traffic, with exit status 0, for text that is no root's id. The control gives the id."""
 
 from rig import CONTROL, main, need
