@@ -20,8 +20,8 @@ func TestNoStoredTextShowsAnAuditorASecret(t *testing.T) {
 		s.run("root", "create", "other", "--service", "crm", "--label", "key="+secret).ends(1, "auditors could read")
 		s.run("spawn", secret, "--service", "crm", "--token", root).ends(1, "auditors could read")
 		permit := s.admit(s.child(root, "caller"), "k").Permit
-		s.run("permit", "settle", permit, "--outcome", "committed", "--note", "by "+secret, "--external-ref", secret,
-			"--yes").ends(0)
+		s.run("permit", "settle", permit, "--outcome", "committed", "--note", "by "+secret, "--external-ref", secret).
+			ends(0)
 		s.run("identity", "trust", "k8s", "--issuer", issuer.URL, "--audience", "fence", "--any-subject",
 			"--role", "auditor", "--keys-url", issuer.URL+"/keys?key="+secret).ends(0)
 		for _, command := range []string{"audit --json", "ledger export noted", "identity list --json"} {
