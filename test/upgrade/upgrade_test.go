@@ -110,19 +110,21 @@ func takeOver(t *testing.T, r release, end string) {
 func (s *site) verifyOldBundle(name string, r release) {
 	s.t.Helper()
 	said, err := s.Run("verify", name, "--trust", "trust.json", "--strip", "signed-"+name)
+	// The bundle has two chosen roots, which are not one incident.
+	covers := "completeness not stated"
 	if r.statesCover {
-		// The bundle has two chosen roots, which are not one incident.
+		covers = "a list chosen by"
+	}
+	check := func(said string, err error, partly bool) {
 		exit, failed := errors.AsType[*exec.ExitError](err)
-		if !failed || exit.ExitCode() != 3 || !strings.Contains(said, "a list chosen by") ||
-			!strings.Contains(said, "2 of 2 quiescent") || strings.Contains(said, "NOT checked") {
+		if !failed || exit.ExitCode() != 3 || !strings.Contains(said, covers) ||
+			!strings.Contains(said, "2 of 2 quiescent") || strings.Contains(said, "NOT checked") != partly {
 			s.t.Errorf("verify says: %s (%v)", said, err)
 		}
-		return
 	}
-	if (err != nil) != (r.partlyChecked > 0) {
-		s.t.Errorf("verify says: %s (%v)", said, err)
-	}
-	must.Get(s.Run("verify", "signed-"+name, "--trust", "trust.json"))
+	check(said, err, r.partlyChecked > 0)
+	said, err = s.Run("verify", "signed-"+name, "--trust", "trust.json")
+	check(said, err, false)
 }
 
 // checkExport holds a root's rows, some of which the release recorded, against its certificate.

@@ -82,19 +82,12 @@ func (m *machine) checkRepeat(a *pb.Authorize, root ident.Root, existing *pb.Roo
 			"epoch %d of root %q is revoked; its newest epoch is %d, and Reauthorize starts the next",
 			root.Epoch(), a.Root, m.newestEpoch(a.Root))
 	}
-	if a.AfterEpoch > 0 && !selector.MatchesAt(m.version, existing.Labels, a.CallersLabels) {
+	if !selector.MatchesAt(m.version, existing.Labels, a.CallersLabels) {
 		return reason.Forbidden.Errorf("epoch %d of root %q is live, and lacks this identity's labels %s; "+
 			"revoke it, and start the next", root.Epoch(), a.Root, selector.Spell(a.CallersLabels))
 	}
-	asCallers := relabelled(existing.Labels, a.CallersLabels, m.version)
-	if len(a.CallersLabels) > 0 {
-		if err := m.blocks.Check(a.Root, asCallers, m.version); err != nil {
-			return err
-		}
-	}
-	// Labels has the identity's too. Those are no part of the request, and may have changed, as a Pod's name does.
-	sameLabels := maps.Equal(a.Labels, a.CallersLabels) ||
-		maps.Equal(relabelled(a.Labels, a.CallersLabels, m.version), asCallers)
+	// A request with no labels of its own has only its identity's, if any.
+	sameLabels := maps.Equal(a.Labels, a.CallersLabels) || maps.Equal(a.Labels, existing.Labels)
 	if a.AfterEpoch == 0 && (!slices.Equal(a.Services, existing.Services) || !sameLabels) {
 		return reason.KeyReused.Errorf("root %q exists with other services or labels; choose a new id", a.Root)
 	}

@@ -1,11 +1,13 @@
-# A revoke's summary counts some survivors twice
+# A report counted shared survivors twice
 
-Status: open.
+Status: fixed.
 
 **Found by** the fixer of [the same mistake in the console](console-untruths.md). Two revoked roots shared twelve rebound carriers, and the summary counted fourteen.
 
-**Cause.** `Report.Counts` adds up the epochs' counts, and takes off only the carriers that both name. An epoch names its first ten.
+**Cause.** An epoch names only its first survivors, and only named ones were counted once.
 
-**What is left.** No fix has been tried. The report lists each shared carrier once, but not its bucket under each epoch, which an exact count needs. The count is never too low.
+**Fix.** The report's list of shared carriers identifies the others. Where it cannot, as when the cluster did not give the list, the count stays an upper bound.
 
-**Test.** The case `leads/summary-counts-survivors-twice`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `TestASharedSurvivorThatNoEpochNamesCountsOnce` and `test/cases/leads/summary-counts-survivors-twice.py`.

@@ -1,4 +1,4 @@
-# mark: fixed
+# mark: open
 """CreateRoot gives the same again for a live root, also to an identity whose trust sets a label.
 
 A launcher's Pod is replaced, and the new Pod, which has the same ServiceAccount, sends the same request.
