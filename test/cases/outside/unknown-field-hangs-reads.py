@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A binary request has one field that the node does not know, as a newer client's would. Every node must give it the
 same answer in good time: its result, or a final refusal. With --control the field is left out."""
 
