@@ -38,6 +38,7 @@ func (a *Server) cutAndFollow(
 			first.WaitMs, first.UntilFirst = uint32(call.Holds.Milliseconds()), a.hearsEach(tell)
 			// A revoke that has begun must not stop halfway because its caller hung up.
 			cut, err = a.revocations(context.Background(), first, call, len(c.items))
+			cut = withFewWaits(cut, len(roots))
 			return err
 		})
 		if err != nil {

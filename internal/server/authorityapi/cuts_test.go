@@ -29,6 +29,8 @@ type cuttingShard struct {
 	*steadyShard
 	access.Authorizer
 	api *Server
+	// waits is what each revoke waits for.
+	waits []*apiv1.Wait
 
 	mu              sync.Mutex
 	silent, inDoubt bool
@@ -78,6 +80,10 @@ func (s *cuttingShard) Authorize(key string, _ ...access.Role) (string, error) {
 	return key, nil
 }
 
+func (s *cuttingShard) pending(root string) *apiv1.Revocation {
+	return &apiv1.Revocation{Root: root, Epoch: 1, WaitingOn: s.waits}
+}
+
 func (s *cuttingShard) Call(_ topology.GroupID, request proto.Message, o replica.CallOptions, done replica.Reply) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -91,13 +97,13 @@ func (s *cuttingShard) Call(_ topology.GroupID, request proto.Message, o replica
 		}
 		for _, key := range request.Roots {
 			s.cut[ident.Root(key)] = true
-			out.Revocations = append(out.Revocations, &apiv1.Revocation{Root: ident.Root(key).Name(), Epoch: 1})
+			out.Revocations = append(out.Revocations, s.pending(ident.Root(key).Name()))
 		}
 		s.freeAt = time.Now().Add(took)
 		time.AfterFunc(took, func() { done(out, nil) })
 	case *pb.Await:
 		for _, root := range request.Roots {
-			out.Revocations = append(out.Revocations, &apiv1.Revocation{Root: root.Root, Epoch: 1})
+			out.Revocations = append(out.Revocations, s.pending(root.Root))
 		}
 		time.AfterFunc(waitSlice, func() { done(out, nil) })
 	case *pb.HoldViews:
@@ -173,4 +179,24 @@ func TestARevokeIsKeptWhileKeysAreInDoubtAndItsKeyIsJudgedAfterwards(t *testing.
 			t.Errorf("the holds were %q, and the problems are %q", s.holds, problems)
 		}
 	})
+}
+
+func TestALargeRevokeDoesNotHoldEveryWaitOfEveryEpoch(t *testing.T) {
+	for _, wait := range []time.Duration{0, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			s, roots := newCuttingShard(t), make([]ident.Root, 1280)
+			s.waits = slices.Repeat([]*apiv1.Wait{{Step: "fence"}}, 64)
+			for i := range roots {
+				roots[i] = ident.NewRoot(fmt.Sprint(i), 1)
+			}
+			states, err := s.api.cutAndFollow(t.Context(), roots, "operator", "", time.Now().Add(wait), nil)
+			held := 0
+			for _, state := range states {
+				held += len(state.WaitingOn)
+			}
+			if first := len(states[0].WaitingOn); err != nil || held > 8*len(roots) || first != 64 {
+				t.Errorf("the call got %v, and holds %d waits, of which the first epoch has %d", err, held, first)
+			}
+		})
+	}
 }

@@ -33,8 +33,9 @@ const (
 	waitSlice = 250 * time.Millisecond
 	// replyMargin is kept back from a caller's own deadline, so that it gets PENDING and not a timeout.
 	replyMargin = 100 * time.Millisecond
-	// maxDetails is the size past which an error's revocations are shortened.
+	// maxDetails is the size past which an error's revocations are shortened, to fewWaits each.
 	maxDetails = 1 << 20
+	fewWaits   = 4
 )
 
 // Revoke implements apiv1.AuthorityServer.
@@ -154,7 +155,7 @@ func (a *Server) follow(
 		if err != nil && !reason.Of(err).Temporary() {
 			return
 		}
-		for i, state := range fresh {
+		for i, state := range withFewWaits(fresh, len(states)) {
 			states[places[i]] = state
 		}
 	}
@@ -232,10 +233,26 @@ func spellWaits(state *apiv1.Revocation) string {
 		spellEpoch(state), cmp.Or(waits, "its evidence to be committed"), revocation.Describe(state))
 }
 
+// withFewWaits drops at once the waits that a call about so many epochs has no room to report. With many partitions,
+// they would take most of the node's memory. The first few states stay whole, since an error's message spells them.
+func withFewWaits(states []*apiv1.Revocation, epochs int) []*apiv1.Revocation {
+	const smallestWait, spelt = 16, 8
+	states, long := slices.Clone(states), 0
+	for i, state := range states {
+		if waits := len(state.WaitingOn); waits <= fewWaits || epochs*waits*smallestWait <= maxDetails {
+			continue
+		}
+		if long++; long > spelt {
+			states[i] = proto.CloneOf(state) // A leader's reply must not be changed.
+			states[i].WaitingOn = slices.Clone(states[i].WaitingOn[:fewWaits])
+		}
+	}
+	return states
+}
+
 // shorten keeps every epoch of a large revoke, but only its state and its first waits: over gRPC, details travel
 // in a header. Of a set that is too large even so, it keeps the first epochs that are not acknowledged.
 func shorten(states []*apiv1.Revocation) []*apiv1.Revocation {
-	const waits = 4
 	if proto.Size(&apiv1.RevokeResponse{Revocations: states}) <= maxDetails {
 		return states
 	}
@@ -247,7 +264,7 @@ func shorten(states []*apiv1.Revocation) []*apiv1.Revocation {
 	for i, s := range states {
 		short[i] = &apiv1.Revocation{
 			Root: s.Root, Epoch: s.Epoch, State: s.State, Acknowledged: s.Acknowledged, Forced: s.Forced,
-			Carriers: s.Carriers, WaitingOn: s.WaitingOn[:min(len(s.WaitingOn), waits)],
+			Carriers: s.Carriers, WaitingOn: s.WaitingOn[:min(len(s.WaitingOn), fewWaits)],
 			Rebound: s.Rebound, Indeterminate: s.Indeterminate, Shared: s.Shared, OpenPermits: s.OpenPermits,
 			Unconfirmed: s.Unconfirmed, Brief: s.Brief, Incomplete: s.Incomplete, Observed: s.Observed,
 		}
