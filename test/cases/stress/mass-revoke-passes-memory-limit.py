@@ -1,4 +1,4 @@
-# mark: heavy
+# mark: by-hand
 """Nodes that hold a fleet well within their memory limit go far past that limit when the fleet is revoked.
 
 The nodes have GOMEMLIMIT=300MiB, which a container of 353 MiB would give them. The fleet is 15,000 roots with one carrier

@@ -1,4 +1,4 @@
-# mark: heavy
+# mark: by-hand
 """A large revoke gives up some of its cuts after 5 s, and then waits out its waitMs while those roots go on acting.
 
 The cluster has one core for the first 8 s of the revoke, and otherwise two.
