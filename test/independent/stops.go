@@ -29,7 +29,10 @@ func (s *story) playStops(ctx context.Context, rate int, handOver func()) {
 			s.stopCarrier(ctx, child, []*carrier{child, grandchild}, a, b)
 		}
 		s.stopCarrier(ctx, top, family, a, b)
-		s.expectRunning(ctx, []*carrier{mover}, a)
+		// If a racing rebind has taken the top to the other root, its stop takes the mover there too.
+		if s.stopOf(top, b) == nil {
+			s.expectRunning(ctx, []*carrier{mover}, a)
+		}
 		s.stopCarrier(ctx, shared, []*carrier{shared, stayer, follower}, a, b)
 		s.finishCarrier(ctx, pick(s.random, family))
 		s.tryRevived(ctx, s.allCarriers())
