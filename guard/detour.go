@@ -59,7 +59,7 @@ func (j *job) check() {
 	permit := j.permit
 	write := func(r *request) { r.Settle = writeSettlement(&r.settle, permit, ident.Failed, Result{}) }
 	receipt, err := receiptOf(j.guard.lanes.reending.ask(context.Background(), write))
-	if transient(err) {
+	if mayPassLater(err) {
 		receipt, err = j.guard.keepSettling(j.ctx, ident.Failed, write, err)
 	}
 	switch {
@@ -95,7 +95,7 @@ func (g *Guard) keepSettling(
 		receipt, err = receiptOf(g.lanes.reending.ask(ctx, write))
 		return err
 	})
-	if transient(err) {
+	if mayPassLater(err) {
 		g.finishLater("settle a permit as "+outcome.String(), write)
 	}
 	return receipt, err
@@ -108,12 +108,12 @@ func retry(ctx context.Context, err error, call func(context.Context) error) err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return repeat(ctx, err, call)
+	return repeat(ctx, err, transient, call)
 }
 
-// repeat is retry with no bound but ctx.
-func repeat(ctx context.Context, err error, call func(context.Context) error) error {
-	for failures := 1; transient(err) && backoff.Wait(ctx, failures); failures++ {
+// repeat is retry with no bound but ctx, for the errors that again accepts.
+func repeat(ctx context.Context, err error, again func(error) bool, call func(context.Context) error) error {
+	for failures := 1; again(err) && backoff.Wait(ctx, failures); failures++ {
 		err = call(ctx)
 	}
 	return err

@@ -35,6 +35,12 @@ func (f *failure) As(target any) bool {
 	return errors.As(f.cause, target)
 }
 
+// mayPassLater reports whether a call is worth repeating in the background.
+// A service's key may be revoked before its file has the new one.
+func mayPassLater(err error) bool {
+	return transient(err) || reason.Of(err) == reason.Unauthenticated
+}
+
 // transient reports whether the same call to the sink may succeed soon.
 func transient(err error) bool {
 	r := reason.Of(err)

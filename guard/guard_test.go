@@ -150,7 +150,12 @@ func testRaces(t *testing.T, w way) {
 		},
 		{
 			name:  "the service's key is revoked during the act",
-			hooks: map[string]hook{"settle": refuse(reason.Unauthenticated.Errorf("revoked key"))},
+			hooks: map[string]hook{"settle 1": refuse(reason.Unauthenticated.Errorf("revoked key"))},
+			want:  "OUTCOME_UNKNOWN", acts: 1, ledger: []string{"committed"},
+		},
+		{
+			name:  "the settlement is refused for good",
+			hooks: map[string]hook{"settle": refuse(reason.Invalid.Errorf("no such permit"))},
 			want:  "OUTCOME_UNKNOWN", acts: 1, ledger: []string{"open"},
 		},
 		{

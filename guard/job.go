@@ -190,7 +190,7 @@ func (s *settlement) write(r *request) context.Context {
 
 func (s *settlement) take(answer *apiv1.SinkAnswer, err error, b *burst) {
 	j := (*job)(s)
-	if receipt, err := receiptOf(answer, err); transient(err) {
+	if receipt, err := receiptOf(answer, err); mayPassLater(err) {
 		go j.settleAgain(err)
 	} else {
 		j.settled(receipt, err, b)

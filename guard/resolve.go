@@ -173,5 +173,5 @@ func (g *Guard) ResolveNow(ctx context.Context, resolver Resolver, attempt Attem
 		_, err := g.sink.Settle(ctx, request)
 		return err
 	}
-	return repeat(ctx, settle(ctx), settle)
+	return repeat(ctx, settle(ctx), transient, settle)
 }

@@ -92,7 +92,7 @@ func (g *Guard) finishLater(what string, write func(*request)) {
 	}
 	l.running.Go(func() {
 		defer func() { <-l.slots }()
-		if err := repeat(l.life, call(l.life), call); transient(err) {
+		if err := repeat(l.life, call(l.life), mayPassLater, call); mayPassLater(err) {
 			l.dropped.Store(true)
 			g.log.Warn("the guard closed before it could "+what, "err", err)
 		}

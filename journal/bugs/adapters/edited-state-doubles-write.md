@@ -8,6 +8,6 @@ Found by a tester of the adapters. In both languages the API got the order twice
 
 **Fix.** A task keeps the id that it had before the edits. See [the account](../../what-survives-a-retry.md).
 
-**Cost.** A fork from an older checkpoint also gets the first answers for the tasks that waited there.
+**Cost.** A fork from an older checkpoint also gets the first answers for the tasks that never ended there. The first version [refused a corrected write](corrected-state-cannot-write.md).
 
 **Test.** `test/cases/adapters/edited-state-doubles-write.py`.

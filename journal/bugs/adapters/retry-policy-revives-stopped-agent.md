@@ -9,6 +9,6 @@ Found by a tester of the adapters. In both languages the agent ordered after its
 **Fix.** Each attempt counts from the start, so the agent resumes from its checkpoints under its first carrier. See [the account](../../what-survives-a-retry.md). Dropping the number would have merged two true calls of one agent.
 The first version left the case unsure: LangChain wrapped the second attempt's refusal in a class of its own. A run now unwraps it.
 
-**Cost.** A node that fails in order to get a new answer from its finished subgraph gets the saved answer again.
+**Cost.** None, since [a subgraph that had ended begins anew](retried-node-gets-subgraphs-old-answer.md).
 
 **Test.** `test/cases/adapters/retry-policy-revives-stopped-agent.py`.

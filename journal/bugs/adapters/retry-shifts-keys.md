@@ -6,12 +6,12 @@ It was a known issue, which a tester of the adapters reproduced. One job skipped
 
 **Cause.** A derived key goes only by a write's place.
 
-**Fix.** The first `KEY_REUSED` ends the step's writes, and fails a job even if the error is caught. That alone still doubled the order, since the job sent its writes side by side. So a job's retry now sends them one at a time.
+**Fix.** The first `KEY_REUSED` ends the step's writes, and fails a job even if the error is caught. That alone still doubled the order, since the job sent its writes side by side. Sending a retry's writes one at a time [made right jobs time out](suspension-makes-parallel-writes-time-out.md), so only an agent that begins anew does that.
 The tests `jobs.test.ts` and `test_jobs.py` show both.
 
 **Open.** The skip and the failures remain. The SDK sees the same calls from a job that saves its progress and repeats its first write, and from one that saves it and sends an equal second write. The first needs a replay and the second a new effect, so no rule serves both.
-Likewise a different write at a used place may be a new one, or the old one with a new timestamp. A retried run, or a job that its retried parent adds again, does not know that it is a retry, and can still double a write that it sends side by side with a refused one.
+Likewise a different write at a used place may be a new one, or the old one with a new timestamp. Any other retry can still double a write that it sends side by side with a refused one.
 
-**Cost.** A retry's writes with derived keys no longer overlap.
+**Cost.** A retried agent's writes with derived keys no longer overlap.
 
 **Test.** `test/cases/adapters/retry-shifts-keys.py`.

@@ -5,13 +5,13 @@ import { within } from "./within.js";
 
 type Settings = Pick<
   ToolLoopAgentSettings<never, ToolSet>,
-  "tools" | "prepareStep" | "onEnd" | "onFinish" | "_internal"
+  "tools" | "toolApproval" | "prepareStep" | "onEnd" | "onFinish" | "_internal"
 >;
 type Call = { prompt?: string | ModelMessage[]; messages?: ModelMessage[]; abortSignal?: AbortSignal };
 
 /** The end of an approval's id, which says which of its caller's agents of that name has asked. */
 const ordinalMark = /-rootfence([1-9]\d{0,14})$/;
-const callbackNames = /^(experimental_)?(on[A-Z]|prepare|repair|toolApproval$|needsApproval$|toModelOutput$)/;
+const callbackNames = /^(experimental_)?(on[A-Z]|prepare|repair|toModelOutput$)/;
 /** By caller and by id, the ordinals of the agents that wait for an approval whose id a provider has made. */
 const waiting = new WeakMap<Work, Map<string, number>>();
 
@@ -29,8 +29,12 @@ export function fencedAgent<Agent extends { version: "agent-v1"; settings: objec
   const plain = agent as unknown as Plain;
   function once<C extends Call, T>(call: C, begin: (agent: Plain, call: C) => T): T {
     const turn = new Turn(plain.id ?? "agent", call);
-    const own = new ToolLoopAgent<never, ToolSet>({ ...plain.settings, ...turn.adapt(plain.settings) });
-    return turn.hooks.run(() => begin(own, turn.bind(call)));
+    // The agent is finished after its settings' onEnd, so that waits for the call's own too.
+    const ends = [plain.settings, call as Settings].map(({ onFinish, onEnd = onFinish }) => onEnd);
+    const onEnd: Settings["onEnd"] = async (end) =>
+      void (await Promise.allSettled(ends.map(async (each) => each?.(end))));
+    const own = new ToolLoopAgent<never, ToolSet>({ ...plain.settings, ...turn.adapt({ ...plain.settings, onEnd }) });
+    return turn.hooks.run(() => begin(own, turn.bind({ ...call, onEnd: undefined, onFinish: undefined })));
   }
   plain.generate = async (call) => once(call, (own, call) => own.generate(call));
   plain.stream = async (call) => once(call, (own, call) => own.stream(call));
@@ -47,6 +51,7 @@ class Turn {
   /** The approval that it brings, which tells it from its carrier's other calls even if their history was trimmed. */
   readonly #approval: string[];
   readonly #resultsAtStart: number;
+  readonly #history: ModelMessage[];
   /** The tool results before the model's latest call, counted before `prepareStep` can trim them. */
   #results: number | undefined;
 
@@ -61,16 +66,18 @@ class Turn {
     this.#approval = marked ? [approval] : [];
     this.#ordinal = caller.places.ordinal(name, marked ? Number(marked) : this.#waiting.get(approval));
     this.#agent = caller.agent(name, this.#ordinal, abortSignal);
+    this.#history = [...history];
     this.#resultsAtStart = resultsIn(history);
     this.hooks = this.#agent.part("hooks", this.#resultsAtStart, ...this.#approval);
   }
 
   adapt(given: Settings): Settings {
     const settings = this.bind(given);
-    const { tools, prepareStep, onFinish, onEnd = onFinish, _internal } = settings;
+    const { tools, toolApproval, prepareStep, onFinish, onEnd = onFinish, _internal } = settings;
     return {
       ...settings,
-      tools: tools && Object.fromEntries(Object.entries(tools).map(([key, tool]) => [key, this.#stepped(tool)])),
+      tools: tools && Object.fromEntries(Object.entries(tools).map(([key, tool]) => [key, this.#stepped(key, tool)])),
+      toolApproval: toolApproval && this.#policies(toolApproval),
       _internal: {
         ..._internal,
         generateId: () => `${(_internal?.generateId ?? generateId)()}-rootfence${this.#ordinal}`,
@@ -105,15 +112,43 @@ class Turn {
     return { ...settings, ...Object.fromEntries(callbacks) };
   }
 
-  #stepped(tool: ToolSet[string]): ToolSet[string] {
+  #policies(given: NonNullable<Settings["toolApproval"]>): Settings["toolApproval"] {
+    if (typeof given !== "function") {
+      return Object.fromEntries(
+        Object.entries(given).map(([tool, policy]) => [tool, this.#policy(tool, policy, given)]),
+      );
+    }
+    return (asked) => this.#approvalStep(asked.toolCall.toolName, asked.toolCall.toolCallId).run(() => given(asked));
+  }
+
+  #policy<Policy>(tool: string, policy: Policy, owner: object): Policy {
+    if (typeof policy !== "function") return policy;
+    return ((input: unknown, options: { toolCallId: string }) =>
+      this.#approvalStep(tool, options.toolCallId).run(() => policy.call(owner, input, options))) as Policy;
+  }
+
+  /** A policy is asked again when the approval comes. A call's place survives that, and a job's retry too. */
+  #approvalStep(tool: string, id: string): Work {
+    if (this.#results !== undefined) {
+      const place = this.#agent.places.count(`approval ${this.#results} ${tool}`);
+      return this.#agent.part("approval", this.#results, tool, place);
+    }
+    const turns = this.#history.map((message) => callsOf(tool, message));
+    const asking = turns.findLastIndex((ids) => ids.includes(id));
+    const place = (turns[asking] ?? []).indexOf(id) + 1;
+    return this.#agent.part("approval", resultsIn(this.#history.slice(0, asking)), tool, place);
+  }
+
+  #stepped(name: string, tool: ToolSet[string]): ToolSet[string] {
+    const bound = { ...this.bind(tool), needsApproval: this.#policy(name, tool.needsApproval, tool) } as typeof tool;
     const execute = tool.execute?.bind(tool);
-    if (!execute) return this.bind(tool);
+    if (!execute) return bound;
     const inStep: typeof execute = (input, options) => {
       const step = this.#step(options.toolCallId);
       const result = step.run(() => execute(input, options));
       return result?.[Symbol.asyncIterator] ? within((call) => step.run(call), result) : result;
     };
-    return { ...this.bind(tool), execute: inStep } as ToolSet[string];
+    return { ...bound, execute: inStep } as ToolSet[string];
   }
 
   /** Some models use one id in every turn, or for all the calls of a turn. An approved call precedes the model's. */
@@ -124,6 +159,11 @@ class Turn {
       this.#results === undefined ? this.#agent : this.#agent.unsaved(this.#resultsAtStart, ...this.#approval);
     return owner.step(results, id, ...(uses > 1 ? [uses] : []), ...this.#approval);
   }
+}
+
+function callsOf(tool: string, { role, content }: ModelMessage): string[] {
+  if (role !== "assistant" || !Array.isArray(content)) return [];
+  return content.flatMap((part) => (part.type === "tool-call" && part.toolName === tool ? part.toolCallId : []));
 }
 
 function resultsIn(messages: ModelMessage[]): number {

@@ -5,7 +5,7 @@ import { current, RootfenceError, type Runs, type Work } from "rootfence";
 const suspendedDelayMs = 2000;
 
 type NewJob = Parameters<Queue["addBulk"]>[0][number];
-type Adding = Pick<Queue, "qualifiedName" | "add" | "addBulk" | "getJob" | "getDeduplicationJobId">;
+type Adding = Pick<Queue, "qualifiedName" | "add" | "addBulk" | "getJob">;
 
 /** Makes `add` and `addBulk` give each job a carrier under the current work. It changes and returns the queue. */
 export function fencedQueue<Q extends Adding>(queue: Q): Q {
@@ -13,9 +13,8 @@ export function fencedQueue<Q extends Adding>(queue: Q): Q {
   async function addAll(jobs: NewJob[], store: (jobs: NewJob[]) => Promise<Job[]>): Promise<Job[]> {
     const carried = [];
     for (const job of jobs) carried.push(await withCarrier(current(), queue.qualifiedName, job));
-    const replaced = await Promise.all(carried.map((job) => replacedBy(queue, job)));
     const added = await store(carried);
-    await Promise.all([...carried, ...replaced].map((job) => job && finishIfDropped(current(), queue, job)));
+    await Promise.all(carried.map((job) => finishIfDropped(current(), queue, job)));
     for (const job of added) keepToken(job, job.data.rootfence);
     return added;
   }
@@ -37,7 +36,9 @@ export function fencedProcessor<Data, Result, Name extends string>(
     keepToken(job, rootfence);
     // Each new beginning counts towards that limit, so under it a suspended job waits in its worker.
     const limit = (Reflect.get(job, "queue")?.opts as WorkerOptions | undefined)?.maxStartedAttempts;
-    const attempt = { whenSuspended: limit ? "wait" : "yield", isRetry: job.attemptsStarted > 1 } as const;
+    // A beginning that a suspension has ended is no attempt: it had not begun an agent.
+    const isRetry = job.attemptsMade > 0 || job.stalledCounter > 0;
+    const attempt = { whenSuspended: limit ? "wait" : "yield", isRetry } as const;
     try {
       return await runs.runJob(rootfence, () => process(job, lock, signal), attempt);
     } catch (error) {
@@ -70,12 +71,6 @@ async function withCarrier(work: Work, queue: string, job: NewJob): Promise<NewJ
   const needsId = job.opts?.deduplication && !job.opts.deduplication.keepLastIfActive && !id;
   const opts = needsId ? { ...job.opts, jobId: `rootfence-${work.carrierOfJob(rootfence)}` } : job.opts;
   return { ...job, data: { ...data, rootfence }, opts };
-}
-
-/** Returns the delayed job that adding this one may remove. */
-async function replacedBy(queue: Adding, { opts }: NewJob): Promise<NewJob | undefined> {
-  const id = opts?.deduplication?.replace && (await queue.getDeduplicationJobId(opts.deduplication.id));
-  return id ? queue.getJob(id) : undefined;
 }
 
 /** No worker will finish the carrier of a job that BullMQ has dropped, and such carriers would fill their root. */

@@ -1,10 +1,13 @@
 // Gives each task of a graph names that survive a retry, a resumption, an edit of the state and a crash.
 // LangGraph has no hook at a graph's start, so importing this wraps that method. It acts only inside a run or a job.
+import { AsyncLocalStorage } from "node:async_hooks";
+import { isDeepStrictEqual } from "node:util";
 import { BaseCallbackHandler } from "@langchain/core/callbacks/base";
 import { mergeConfigs, type RunnableConfig } from "@langchain/core/runnables";
 import { getConfig, type StateSnapshot } from "@langchain/langgraph";
+import { ToolNode } from "@langchain/langgraph/prebuilt";
 import { Pregel } from "@langchain/langgraph/pregel";
-import { ambient, current, RootfenceError, type Work } from "rootfence";
+import { ambient, current, maxHeldBack, RootfenceError, type Work } from "rootfence";
 import { within } from "./within.js";
 
 type Compiled = typeof Pregel.prototype;
@@ -13,6 +16,8 @@ type Options = NonNullable<Parameters<Compiled["_streamIterator"]>[1]>;
 const graphKey = "__rootfence_graph";
 /** By the step that a task got without a wrapper, the work that started its graph. */
 const callers = new WeakMap<Work, Work>();
+/** The call that a ToolNode is running. An agent's own metadata hides that call's id. */
+const toolCall = new AsyncLocalStorage<object>();
 
 /** Returns the current work, but never a step that a task got without a wrapper. */
 export function enteredWork(): Work {
@@ -30,6 +35,12 @@ export function runningTask(): Task {
   );
 }
 
+/** Returns the names of a running task whose graph began outside the run, if there is one. */
+export function outsideNames(config: RunnableConfig | undefined = getConfig()): string[] | undefined {
+  const namespace: string | undefined = config?.configurable?.checkpoint_ns;
+  return namespace && !taskOf(config) ? namespace.split("|") : undefined;
+}
+
 function taskOf(config: RunnableConfig | undefined): Task | undefined {
   return config && (config.configurable?.[graphKey] as Graph | undefined)?.task(config);
 }
@@ -38,10 +49,16 @@ function taskOf(config: RunnableConfig | undefined): Task | undefined {
 export class Task {
   /** Whether `current` gives it a step of its own, and one for each of its tool calls. */
   hasSteps: boolean;
-  /** How many graphs it has started. LangGraph tells their checkpoints apart by that number. */
-  started = 0;
-  /** The same number for names. It begins again when middleware retries a tool call. */
-  named = 0;
+  /** Whether it has the names of a task that stood here before an edit of the state. */
+  isEdited = false;
+  /** The calls that its ToolNodes were given. */
+  readonly calls: unknown[] = [];
+  /** By their names, the number and the input of its graphs that have not reached their end. */
+  readonly #unfinished = new Map<string, { number: number; input: unknown }>();
+  readonly #resumable: ReadonlyMap<string, { number: number; input: unknown }>;
+  /** How many graphs its attempts have started. LangGraph tells their checkpoints apart by that number. */
+  readonly #started: { count: number };
+  readonly #named = new Map<number, number>();
   readonly #steps = new Map<string, Work>();
 
   /** The `names` are those of the tasks that have started its graph, and then its own. */
@@ -49,16 +66,58 @@ export class Task {
     readonly graph: Graph,
     readonly namespace: string,
     readonly names: string[],
+    earlier?: Task,
   ) {
+    this.#resumable = earlier ? earlier.#unfinished : new Map();
+    this.#started = earlier ? earlier.#started : { count: 0 };
     this.hasSteps = graph.isSaved;
   }
 
   /** Returns the same step each time during this attempt. */
   step(owner: Work, ...ids: string[]): Work {
-    const step = this.#steps.get(JSON.stringify(ids)) ?? owner.step(...this.names, ...ids);
+    const step = this.#steps.get(JSON.stringify(ids)) ?? this.newStep(owner, ...ids);
     this.#steps.set(JSON.stringify(ids), step);
     return step;
   }
+
+  /** It does not throw for an owner that has ended, since an agent under it may have been rebound. */
+  newStep(owner: Work, ...ids: string[]): Work {
+    const step = owner.uncheckedStep(...this.names, ...ids);
+    step.isEdited ||= this.isEdited;
+    return step;
+  }
+
+  /** The graphs of a tool call that middleware retries must get their first names. */
+  beginToolCall(): void {
+    this.#named.clear();
+  }
+
+  /**
+   * Parallel tool calls race, so each names its own graphs.
+   * A graph that failed in the last attempt with this input gets its number again, and so resumes.
+   */
+  startGraph(input: unknown): Start {
+    const place = this.calls.length > 1 ? this.calls.indexOf(toolCall.getStore()) : -1;
+    const named = this.#named.get(place) ?? 0;
+    this.#named.set(place, named + 1);
+    const names = numbered(place < 0 ? this.names : [...this.names, `call ${place}`], named);
+    const failed = this.#resumable.get(names.join("|"));
+    const number = failed && isDeepStrictEqual(failed.input, input) ? failed.number : this.#started.count++;
+    this.#unfinished.set(names.join("|"), { number, input });
+    return { task: this, number, names, namespace: numbered([this.namespace], number).join("|") };
+  }
+
+  endGraph({ names }: Start): void {
+    this.#unfinished.delete(names.join("|"));
+  }
+}
+
+/** How a task has started a graph. The number and the namespace are LangGraph's, and the names are this adapter's. */
+interface Start {
+  task: Task;
+  number: number;
+  namespace: string;
+  names: string[];
 }
 
 /** One invocation of a graph. Its fields are private, since LangGraph's config, which holds it, may be printed. */
@@ -75,31 +134,44 @@ export class Graph {
   /** By position, the id of the first task that stood there. */
   readonly #firstIds = new Map<string, string>();
   readonly #tasks = new Map<string, Task>();
+  readonly #isEdited: boolean;
+  /** The names of the nearest task above it that has a checkpoint, which is where a retry may resume. */
+  readonly #savedAt: string[] = [];
+  /** The agents that have answered under the outermost graph, oldest first. */
+  readonly #answered: Work[];
 
-  private constructor(compiled: Compiled, { configurable = {}, signal }: RunnableConfig, parent: Task | undefined) {
+  private constructor(compiled: Compiled, { configurable = {}, signal }: RunnableConfig, start: Start | undefined) {
+    const { task: parent, names = outsideNames({ configurable }) ?? [], namespace = "" } = start ?? {};
+    this.#isEdited = parent?.isEdited ?? false;
+    if (parent) this.#savedAt = parent.graph.isSaved ? parent.names : parent.graph.#savedAt;
+    this.#answered = parent ? parent.graph.#answered : [];
     const { checkpointer } = compiled;
     this.#signal = signal;
     this.#thread = configurable.thread_id;
     this.#saver = checkpointer === false ? undefined : (configurable.__pregel_checkpointer ?? checkpointer);
     this.#hasTurns = !parent || checkpointer === true;
     this.#ordinal = parent || this.isSaved ? 0 : this.#caller.places.count("graph");
-    const names = parent ? numbered(parent.names, parent.named++) : [];
-    const actual = parent ? numbered([parent.namespace], parent.started++) : [];
-    if (!this.isSaved || (!this.#hasTurns && names.join("|") !== actual.join("|"))) this.#prefix = names;
+    if (!this.isSaved || (!this.#hasTurns && names.join("|") !== namespace)) this.#prefix = names;
   }
 
-  static async *stream(compiled: Compiled, options: Options, begin: (options: Options) => AsyncIterable<unknown>) {
+  static async *stream(
+    compiled: Compiled,
+    input: unknown,
+    options: Options,
+    begin: (options: Options) => AsyncIterable<unknown>,
+  ) {
     const config = mergeConfigs(getConfig(), compiled.config, options);
     const { checkpoint_id, checkpoint_map, __pregel_scratchpad } = config.configurable ?? {};
     const parent = taskOf(config);
-    const subgraphCounter = parent?.started ?? 0;
-    const namespace = parent ? numbered([parent.namespace], subgraphCounter).join("|") : "";
-    const graph = new Graph(compiled, config, parent);
-    const isReadable = graph.isSaved && graph.#thread !== undefined;
+    const start = parent?.startGraph(input);
+    const { number: subgraphCounter, namespace = "" } = start ?? {};
+    const graph = new Graph(compiled, config, start);
+    // Under a task of a graph that began outside the run, the thread's state is that graph's.
+    const isReadable = graph.isSaved && graph.#thread !== undefined && (parent || !__pregel_scratchpad);
     if (isReadable && graph.#prefix) await graph.#readFirstAttempt(compiled, graph.#prefix.join("|"));
     else if (isReadable) await graph.#readEdits(compiled, namespace, checkpoint_id ?? checkpoint_map?.[namespace]);
 
-    // LangGraph goes on counting in a task's retry, whose subgraphs would then miss their checkpoints and begin anew.
+    // LangGraph goes on counting in a task's retry, so a failed subgraph would miss its checkpoints.
     const scratchpad = parent && { __pregel_scratchpad: { ...__pregel_scratchpad, subgraphCounter } };
     const parentRuns = new Map<string, string | undefined>();
     const attempts = BaseCallbackHandler.fromMethods({
@@ -121,7 +193,12 @@ export class Graph {
 
     const holdsRun = isReadable && !parent;
     if (holdsRun) graph.#caller.setResumable(String(graph.#thread), true);
-    yield* within((call) => ambient.run(() => graph.#locate(), call), begin(own));
+    try {
+      yield* within((call) => ambient.run(() => graph.#locate(), call), begin(own));
+    } finally {
+      if (!parent) await graph.#finishAgents(0);
+    }
+    start?.task.endGraph(start);
     if (holdsRun) {
       const { tasks } = await graph.#state(compiled, "");
       graph.#caller.setResumable(String(graph.#thread), tasks.length > 0);
@@ -151,7 +228,18 @@ export class Graph {
 
   /** Returns the work whose steps are tool calls. Without checkpoints, a retry asks the model anew. */
   forToolCalls(owner: Work): Work {
-    return this.isSaved ? owner : owner.unsaved();
+    return this.isSaved ? owner : owner.unsaved(...this.#savedAt);
+  }
+
+  /** A task's retry starts the agent again with this carrier, so no seal may take it yet. */
+  finishLater(agent: Work): Promise<void> {
+    this.#answered.push(agent);
+    return this.#finishAgents(maxHeldBack);
+  }
+
+  async #finishAgents(leave: number): Promise<void> {
+    const oldest = this.#answered.splice(0, this.#answered.length - leave);
+    await Promise.all(oldest.map((agent) => agent.endTurns(this.#signal)));
   }
 
   task({ configurable, metadata = {} }: RunnableConfig): Task {
@@ -164,7 +252,13 @@ export class Graph {
     const position = positionOf(metadata.langgraph_step, metadata.langgraph_node, metadata.langgraph_path);
     const id = this.#firstIds.get(position) ?? (this.#prefix && `${this.#ordinal} ${position}`);
     const own = id ? [`${metadata.langgraph_node}:${id}`] : actual.slice(-1);
-    const task = new Task(this, namespace, [...(this.#prefix ?? actual.slice(0, -1)), ...own]);
+    const task = new Task(
+      this,
+      namespace,
+      [...(this.#prefix ?? actual.slice(0, -1)), ...own],
+      this.#tasks.get(namespace),
+    );
+    task.isEdited = this.#isEdited || (!this.#prefix && this.#firstIds.has(position));
     this.#tasks.set(namespace, task);
     return task;
   }
@@ -174,7 +268,11 @@ export class Graph {
     const task = taskOf(config);
     if (task?.graph !== this || !task.hasSteps) return this.#caller;
     const call = config.metadata?.lc_tool_call_id;
-    const step = typeof call === "string" ? task.step(this.forToolCalls(this.#caller), call) : task.step(this.#caller);
+    // A conditional edge runs in its node's task, and must not get the keys of that node's wrapper.
+    const step =
+      typeof call === "string"
+        ? task.step(this.forToolCalls(this.#caller), call)
+        : task.step(this.#caller, "rootfence", "unwrapped");
     callers.set(step, this.#caller);
     return step;
   }
@@ -186,6 +284,8 @@ export class Graph {
     let waiting = idsOf(state, step);
     while (state.parentConfig && ["update", "fork"].includes(String(state.metadata?.source))) {
       state = await this.#state(compiled, namespace, state.parentConfig.configurable?.checkpoint_id);
+      // If that step was over, the tasks of a fork are other tasks.
+      if (state.tasks.every(({ result }) => result !== undefined)) return;
       waiting = new Map([...idsOf(state, step)].filter(([position]) => waiting.has(position)));
       for (const [position, id] of waiting) this.#firstIds.set(position, id);
     }
@@ -221,5 +321,13 @@ function positionOf(step: unknown, node: unknown, path: unknown): string {
 const plain = Pregel.prototype._streamIterator;
 Pregel.prototype._streamIterator = function (input, options) {
   if (!ambient.getStore()) return plain.call(this, input, options);
-  return Graph.stream(this, options ?? {}, (own) => plain.call(this, input, own));
+  return Graph.stream(this, input, options ?? {}, (own) => plain.call(this, input, own));
+};
+
+type RunTool = (call: object, config: RunnableConfig, ...rest: unknown[]) => unknown;
+const toolNodes = ToolNode.prototype as unknown as { runTool: RunTool };
+const runTool = toolNodes.runTool;
+toolNodes.runTool = function (call, config, ...rest) {
+  taskOf(config)?.calls.push(call);
+  return toolCall.run(call, () => runTool.call(this, call, config, ...rest));
 };

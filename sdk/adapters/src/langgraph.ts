@@ -5,7 +5,7 @@ import { AsyncCaller } from "@langchain/core/utils/async_caller";
 import { isGraphBubbleUp } from "@langchain/langgraph";
 import { type AgentMiddleware, createMiddleware, ToolMessage } from "langchain";
 import { RootfenceError, type Work } from "rootfence";
-import { enteredWork, type Graph, runningTask } from "./langgraph-tasks.js";
+import { enteredWork, type Graph, outsideNames, runningTask } from "./langgraph-tasks.js";
 
 type Hook = (first: { toolCall?: { id?: string } }, ...rest: unknown[]) => unknown;
 
@@ -40,8 +40,9 @@ export function fenced<const Others extends readonly AgentMiddleware[] = []>(
     async wrapToolCall(request, handler) {
       const { id = "", name } = request.toolCall;
       const task = runningTask();
-      const step = task.graph.forToolCalls(agent()).step(...task.names, id);
-      task.named = 0;
+      const step = task.newStep(task.graph.forToolCalls(agent()), id);
+      step.throwIfEnded();
+      task.beginToolCall();
       try {
         return await step.run(() => handler(request));
       } catch (error) {
@@ -56,7 +57,11 @@ export function fenced<const Others extends readonly AgentMiddleware[] = []>(
   // The first middleware's afterAgent runs last.
   const end = createMiddleware({
     name: "rootfence",
-    afterAgent: async () => (runningTask().graph.hasTurns ? agent().endTurn() : agent().finish()),
+    async afterAgent() {
+      const [work, { graph }] = [agent(), runningTask()];
+      work.endTurn();
+      if (!graph.hasTurns) await graph.finishLater(work);
+    },
   });
   return [end, ...((others ?? []).map((other) => under(agent, other)) as unknown as Others), calls];
 }
@@ -69,12 +74,13 @@ export function fencedNode<Args extends unknown[], T>(node: (...args: Args) => T
 export function fencedNode<In, Out>(node: Runnable<In, Out>): (state: In, config?: RunnableConfig) => Promise<Out>;
 export function fencedNode(node: Runnable | ((...args: unknown[]) => unknown)): (...args: never[]) => unknown {
   return (...args: unknown[]) => {
-    const task = runningTask();
     if (!Runnable.isRunnable(node)) {
-      const step = enteredWork().step(...task.names);
+      const names = outsideNames();
+      const step = names ? enteredWork().step(...names) : runningTask().newStep(enteredWork());
+      step.throwIfEnded();
       return step.run(() => node(...args));
     }
-    task.hasSteps = true;
+    runningTask().hasSteps = true;
     return node.invoke(args[0], args[1] as RunnableConfig);
   };
 }
@@ -86,10 +92,12 @@ function under(agent: () => Work, other: AgentMiddleware): AgentMiddleware {
     const given = other[name] as Hook | { hook: Hook } | undefined;
     if (!given) continue;
     const hook: Hook = (first, ...rest) => {
-      const { graph, names } = runningTask();
+      const task = runningTask();
       const call = name === "wrapToolCall" ? [first.toolCall?.id ?? ""] : [];
-      const step = graph.forToolCalls(agent()).step(...names, other.name, name, ...call);
-      hookSteps.set(step, graph);
+      // A hook inside a retrying middleware may record each attempt, so its writes go on counting.
+      const step = task.step(task.graph.forToolCalls(agent()), other.name, name, ...call);
+      step.throwIfEnded();
+      hookSteps.set(step, task.graph);
       return step.run(() => ("hook" in given ? given.hook : given).call(other, first, ...rest));
     };
     copy[name] = "hook" in given ? { ...given, hook } : hook;

@@ -1,7 +1,7 @@
 // Follows each call of the OpenAI SDK's runner, and has its saved state say which carriers it had.
 // The SDK has no hook for either, so importing this wraps those methods. They act only inside a run or a job.
 import { AsyncLocalStorage } from "node:async_hooks";
-import { type AgentInputItem, Runner, RunState } from "@openai/agents";
+import { type AgentInputItem, Runner, RunState, realtime } from "@openai/agents";
 import { ambient, current, RootfenceError, type Work } from "rootfence";
 
 export interface SomeAgent {
@@ -14,7 +14,7 @@ interface Carriers {
   open: [string, number][];
   /** The caller's latest carrier of each name, which the later turns of a resumed run must follow. */
   used: [string, number][];
-  /** How many items the turn's first input had. A job's retry that goes on from a saved history has more. */
+  /** How many tool results the turn's first input had. A job's retry that goes on from a saved history has more. */
   history?: number;
   /** In a job, how each open carrier has numbered its writes and its sub-agents. */
   numbers: Map<string, Map<string, number>>;
@@ -26,7 +26,14 @@ const ofStates = new WeakMap<object, Carriers>();
 const liveTurns = new WeakMap<object, Turn>();
 const usedByCallers = new WeakMap<Work, Map<string, number>>();
 
-export function runningTurn(): Turn {
+/** A realtime session has no runner, and is one turn, which its context stands for. */
+export function runningTurn(agent: SomeAgent, context: object): Turn {
+  if (agent instanceof realtime.RealtimeAgent && !isActive(agent)) {
+    const session = liveTurns.get(context) ?? new Turn(current());
+    liveTurns.set(context, session);
+    session.start(agent, []);
+    return session;
+  }
   current();
   const turn = turns.getStore();
   if (turn) return turn;
@@ -38,6 +45,15 @@ export function runningTurn(): Turn {
 
 export function isActive(agent: SomeAgent): boolean {
   return turns.getStore()?.active === agent;
+}
+
+/** Runs a check of one tool call. A resumption may run it again, so its keys come from that call. */
+export function inCheck<T>(check: string, call: string, body: () => T): T {
+  const turn = turns.getStore();
+  const agent = turn?.active;
+  if (!turn || !agent || !adapted.has(agent)) return body();
+  let work: Work | undefined;
+  return ambient.run(() => (work ??= turn.toolCall(agent, check, call)), body);
 }
 
 /** One call of the runner, with the agents that it reaches by hand-offs. */
@@ -67,7 +83,11 @@ class Turn {
 
   /** The work of the active agent's guardrails, hooks and model. An agent without the adapter acts as the caller. */
   locate(): Work {
-    return this.active && adapted.has(this.active) ? this.#carrierOf(this.active).hooks : this.caller;
+    return this.active && adapted.has(this.active) ? this.hooksOf(this.active) : this.caller;
+  }
+
+  hooksOf(agent: SomeAgent): Work {
+    return this.#carrierOf(agent).hooks;
   }
 
   workOf(agent: SomeAgent): Work {
@@ -76,7 +96,7 @@ class Turn {
 
   start(agent: SomeAgent, input: AgentInputItem[]): void {
     this.active = agent;
-    this.carriers.history ??= input.length;
+    this.carriers.history ??= input.filter(({ type }) => /_call_(result|output)$/.test(type ?? "")).length;
   }
 
   toolCall(agent: SomeAgent, tool: string, id: string): Work {

@@ -21,9 +21,10 @@ class JobsTest(unittest.TestCase):
         job.job("mail")
         self.assertEqual((job.commit("mail", "tea").outcome, commit.call_count), ("committed", 2))
 
-    def test_a_retry_sends_nothing_after_a_write_that_differs(self) -> None:
+    def test_a_retried_agent_sends_nothing_after_a_write_that_differs(self) -> None:
         async def both() -> None:
-            await asyncio.gather(job.acommit("mail", "apology"), job.acommit("mail", "tea"), return_exceptions=True)
+            tool = job.unsaved()
+            await asyncio.gather(tool.acommit("mail", "apology"), tool.acommit("mail", "tea"), return_exceptions=True)
 
         job, commit = job_that_meets("KEY_REUSED")
         job.branch.tree.is_retry = True

@@ -8,7 +8,7 @@ import { authority, parseToken } from "./token.js";
 
 const suspendedPollMs = 1000;
 // A job that held back every finish could fill its root.
-const maxHeldBack = 300;
+export const maxHeldBack = 300;
 
 export type BranchSpec = Omit<CarrierSpec, "services"> & Partial<Pick<CarrierSpec, "services">>;
 
@@ -23,7 +23,7 @@ export interface Tree {
   isRetry?: boolean;
   /** The refusal that has ended this attempt at a job. */
   halted?: RootfenceError;
-  /** A job's finished carriers, oldest first. A retry needs them, so no seal may take them yet. */
+  /** Finished carriers, oldest first. A retry needs them, so no seal may take them yet. */
   heldBack: Set<Branch>;
 }
 
@@ -137,7 +137,7 @@ export class Branch {
     // An agent that has not finished may be waiting for a person's approval, and then the work goes on later.
     const over = [...this.#tasks.values()].every((task) => task.#finishing || task.ended || task.betweenTurns);
     await (over && this.resumable.size === 0 ? this.finish() : this.#tasksFinishes());
-    if (typeof this.#origin === "string") await this.#markHeldBack(0);
+    if (typeof this.#origin === "string" || (this === this.tree.top && this.#finishing)) await this.#markHeldBack(0);
     return result;
   }
 
@@ -146,14 +146,14 @@ export class Branch {
     this.#finishing ??= (async () => {
       for (const task of this.#tasks.values()) if (task.betweenTurns) void task.finish();
       await this.#tasksFinishes();
-      await (typeof this.#origin !== "string" && this.#origin.spec.kind === "task" ? this.release() : this.#mark());
+      const isTask = typeof this.#origin !== "string" && this.#origin.spec.kind === "task";
+      await (isTask && !this.tree.top ? this.holdBack() : this.#mark());
     })();
     return this.#finishing;
   }
 
-  /** Marks the carrier finished: in a run at once, and in a job when the job has succeeded. */
-  release(): Promise<void> {
-    if (this.tree.top) return this.#mark();
+  /** Marks the carrier finished when the run or job has succeeded. */
+  holdBack(): Promise<void> {
     this.tree.heldBack.add(this);
     return this.#markHeldBack(maxHeldBack);
   }

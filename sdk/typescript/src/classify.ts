@@ -61,7 +61,7 @@ export function classify({ kind, status = 0, headers, read }: Observation, owner
   if (isFailure && owner.notProcessedStatuses?.includes(status)) {
     return ended("not_processed", `not-processed-status=${status}`);
   }
-  const notSent = isFailure && status >= 500 && owner.notSentHeaders?.find((name) => isSet(name, headers));
+  const notSent = isFailure && status >= 500 && owner.notSentHeaders?.find((name) => headerOf(name, headers) === "1");
   if (notSent) return ended("not_processed", `not-sent-header=${notSent}`);
   if (kind === "refusal") return ended("refused");
   if (read && owner.readsHaveNoEffects) return ended("read", reads);
@@ -91,8 +91,17 @@ function canBeFinal(status: number): boolean {
   return [202, 408, internalError].includes(status) || (status >= 499 && status < 600 && ![501, 505].includes(status));
 }
 
-function isSet(name: string, headers: AnswerHeaders | undefined): boolean {
-  if (headers instanceof Headers) return headers.get(name) === "1";
+/** Like kindOfStatus, but a refusal whose headers ask for a retry frees its key. */
+export function kindOfAnswer(status: number, headers: AnswerHeaders | undefined): AnswerKind {
+  const kind = kindOfStatus(status);
+  const asksForRetry =
+    headerOf("retry-after", headers) ||
+    ["stripe-should-retry", "x-should-retry"].some((name) => headerOf(name, headers) === "true");
+  return kind === "refusal" && status >= 400 && asksForRetry ? "send_again" : kind;
+}
+
+function headerOf(name: string, headers: AnswerHeaders | undefined): string {
+  if (headers instanceof Headers) return headers.get(name) ?? "";
   const values = Object.entries(headers ?? {}).flatMap(([other, value]) => (other.toLowerCase() === name ? value : []));
-  return values.length === 1 && values[0] === "1";
+  return values.join(", ");
 }

@@ -334,8 +334,8 @@ export class Client {
       const stops = method === "Revoke" || method === "Suspend";
       return await persist(() => this.#authority(method, body).then(read, remember), options, { stops });
     } catch (error) {
-      // A later failure must not hide that the roots are already cut or changed.
-      throw unacknowledged ?? error;
+      // A later failure must not hide that the roots are already cut or changed, unless that was undone.
+      throw reasonOf(error) === "OVERRULED" ? error : (unacknowledged ?? error);
     }
   }
 
@@ -364,8 +364,8 @@ export async function persist<T>(
     return await retry(attempt, retryForMs, again, { newWork });
   } catch (error) {
     const reason = reasonOf(error);
-    // REVOKED and KEY_REUSED come from the key's own record, so they hold for the earlier attempts too.
-    const holds = reason === "REVOKED" || (reason === "KEY_REUSED" && !stops);
+    // These come from the key's or the request's own record, so they hold for the earlier attempts too.
+    const holds = reason === "REVOKED" || reason === "OVERRULED" || (reason === "KEY_REUSED" && !stops);
     if (!uncertain || kindOf(reason) === "unknown" || holds) throw error;
     const message = `an earlier attempt may have taken effect, and the last one got ${messageOf(error)}`;
     throw new RootfenceError("OUTCOME_UNKNOWN", message, error);

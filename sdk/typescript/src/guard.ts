@@ -5,7 +5,7 @@
 // revoke waits for a resolver. It never reports "this did nothing" about a call that may have done something.
 import { createHash, randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { classify, type Declarations, freesKey, kindOfStatus, type Observation } from "./classify.js";
+import { classify, type Declarations, freesKey, kindOfAnswer, type Observation } from "./classify.js";
 import { isTransient, kindOf, messageOf, RootfenceError, reasonOf, retry, warn } from "./errors.js";
 import type { Lock } from "./lock.js";
 import type { Attempt, Effect, Json, Receipt, Result, Sink } from "./messages.js";
@@ -289,7 +289,7 @@ export class Guard {
     try {
       return await retry(() => this.#sink("Settle", request).then(readReceipt), this.#patienceMs);
     } catch (error) {
-      if (isTransient(reasonOf(error))) await this.#finishLater("Settle", request);
+      if (mayPass(reasonOf(error))) await this.#finishLater("Settle", request);
       throw failure("OUTCOME_UNKNOWN", `the sink did not confirm that ${subject} is ${request.outcome}`, error);
     }
   }
@@ -297,10 +297,10 @@ export class Guard {
   /** Repeats a call in the background until it is answered. When too many wait, it slows its caller down. */
   async #finishLater(method: string, request: Json): Promise<void> {
     while (this.#leftovers.size >= maxLeftovers) await sleep(pulseIntervalMs);
-    const again = (reason: string) => isTransient(reason) && !this.#closed;
+    const again = (reason: string) => mayPass(reason) && !this.#closed;
     const call = retry(() => this.#sink(method, request), Infinity, again)
       .catch((error) => {
-        if (isTransient(reasonOf(error))) this.#dropped++;
+        if (mayPass(reasonOf(error))) this.#dropped++;
       })
       .finally(() => this.#leftovers.delete(call));
     this.#leftovers.add(call);
@@ -313,6 +313,11 @@ function containerMark(): string {
   if (/^[\w.-]{0,64}$/.test(container)) return container && `(${container})`;
   const message = "ROOTFENCE_CONTAINER must have 1 to 64 letters, digits, dots, hyphens and underscores";
   throw new RootfenceError("INVALID", message);
+}
+
+/** A service's key may be revoked before its file has the new one. */
+function mayPass(reason: string): boolean {
+  return isTransient(reason) || reason === "UNAUTHENTICATED";
 }
 
 function observeError(error: unknown): Observation {
@@ -333,7 +338,11 @@ function slipIn(result: Result): TypeError | undefined {
 }
 
 function observeResult({ kind, status, headers }: Result = {}): Observation {
-  return { kind: kind ?? (status === undefined ? "done" : kindOfStatus(status)), status: status ?? 0, headers };
+  return {
+    kind: kind ?? (status === undefined ? "done" : kindOfAnswer(status, headers)),
+    status: status ?? 0,
+    headers,
+  };
 }
 
 function failure(reason: string, what: string, cause: unknown): RootfenceError {

@@ -6,6 +6,7 @@
  * loopback.
  */
 export { ambient, current } from "./ambient.js";
+export { maxHeldBack } from "./branch.js";
 export { type AnswerKind, isReadMethod, kindOfStatus } from "./classify.js";
 export { type CallOptions, type Carrier, type CarrierSpec, Client, type ClientOptions } from "./client.js";
 export { type Kind, kindOf, RootfenceError } from "./errors.js";

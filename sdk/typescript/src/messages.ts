@@ -70,7 +70,7 @@ export interface Result {
   status?: number;
   /** By default, that of the status, and "done" if there is no status. */
   kind?: AnswerKind;
-  /** They go with a status, are needed only for a declared --not-sent-header, and are not kept. */
+  /** They go with a status, count for Retry-After and a --not-sent-header, and are not kept. */
   headers?: AnswerHeaders;
 }
 

@@ -16,6 +16,8 @@ export class Order {
   readonly numbers = new Map<string, number>();
   /** The writes whose callers got no answer that settles them. A repeat must have the same number. */
   readonly unsettled: { target: string; content: string; number: number; keeper: Places }[] = [];
+  /** By carrier's name, the first job that had it. */
+  readonly jobs = new Map<string, string>();
   /** It ends once the last write so far has its number. */
   numbered: Promise<unknown> = Promise.resolve();
   /** It ends once the last write that was sent in turn has its answer. */
@@ -32,8 +34,6 @@ export class Places {
   readonly shared: Order | undefined;
   readonly #order: Order;
   readonly #counts = new Map<string, number>();
-  /** By carrier's name, the first job that had it. */
-  readonly #jobs = new Map<string, string>();
 
   constructor(step = "", shared?: Order) {
     this.step = step;
@@ -54,17 +54,20 @@ export class Places {
   }
 
   name(name: string, which: string | number = this.ordinal(name)): string {
-    const place = this.shared ? this.#sharedNumber(`name ${name}`, which) : which;
+    return this.#nameAt(name, this.shared ? this.#sharedNumber(`name ${name}`, which) : which);
+  }
+
+  #nameAt(name: string, place: string | number): string {
     return `${name.replace(/[^ -~]/g, "?").slice(0, 100)} ${digest(this.#order.id, name, place).slice(0, 12)}`;
   }
 
   /** A queue takes an id again once its job is gone. And a name has so few digits that two ids can give the same. */
   jobName(name: string, id: string): string {
-    const uses = this.count(`job ${digest(name, id)}`);
+    const uses = this.#next(`job ${digest(name, id)}`);
     const which = uses === 1 ? id : digest(id, uses);
-    const carrier = this.name(name, which);
-    if (!this.#jobs.has(carrier)) this.#jobs.set(carrier, which);
-    return this.#jobs.get(carrier) === which ? carrier : `${carrier}${digest(name, which)}`;
+    const carrier = this.#nameAt(name, which);
+    if (!this.#order.jobs.has(carrier)) this.#order.jobs.set(carrier, which);
+    return this.#order.jobs.get(carrier) === which ? carrier : `${carrier}${digest(name, which)}`;
   }
 
   /** Returns the number of a write. Writes that run side by side are numbered in the order of these calls. */
@@ -74,7 +77,7 @@ export class Places {
     const taken = numbered.then(async () => {
       const read = unsettled.some((kept) => kept.target === target) ? await content : undefined;
       const kept = unsettled.find((kept) => kept.target === target && kept.content === read);
-      if (!kept) return this.shared ? this.#sharedNumber(what, this.count(what)) : this.count(what);
+      if (!kept) return this.#next(what);
       unsettled.splice(unsettled.indexOf(kept), 1);
       if (kept.keeper !== this) numbers.set(digest(this.step, what, this.count(what)), kept.number);
       return kept.number;
@@ -97,6 +100,10 @@ export class Places {
   /** An API gets one key for siblings that send the same key and request, so the carrier's path is a part. */
   key(path: string[], number: number): string {
     return digest(...path, this.#order.id, number);
+  }
+
+  #next(what: string): number {
+    return this.shared ? this.#sharedNumber(what, this.count(what)) : this.count(what);
   }
 
   #sharedNumber(what: string, place: string | number): number {

@@ -4,7 +4,7 @@ import { contentOf, watched } from "./bodies.js";
 import { Branch } from "./branch.js";
 import { isReadMethod } from "./classify.js";
 import type { CarrierSpec } from "./client.js";
-import { RootfenceError } from "./errors.js";
+import { RootfenceError, reasonOf } from "./errors.js";
 import { payloadOf, type Receipt } from "./messages.js";
 import { digest, Order, Places, type Write } from "./places.js";
 import { afterRedirect } from "./protected.js";
@@ -31,6 +31,8 @@ export interface Settings {
 export class Work {
   /** For adapters. */
   readonly places: Places;
+  /** For adapters: a person has changed its input, so a write that differs from an earlier attempt's is new. */
+  isEdited = false;
   readonly #settings: Settings;
   readonly #branch: Branch;
   #divergence: RootfenceError | undefined;
@@ -62,7 +64,7 @@ export class Work {
     if (key !== undefined || hasKey(headers) || isReadMethod(method)) return send(key);
     const content = read.then((body) => contentOf(body ? new Uint8Array(body) : "", headers.get("Content-Type")));
     const { answer, giveBack } = await this.#keyed(
-      { service, target: digest(service, method, url.href), content },
+      { service, target: digest(service, method, url.pathname, url.search), content },
       send,
     );
     const isRefused = answer.headers.get("Rootfence-Outcome") === "refused" && !afterRedirect.has(answer);
@@ -93,7 +95,7 @@ export class Work {
   /** Runs a part of the work under a new carrier. */
   delegate<T>(name: string, body: () => T | PromiseLike<T>, { services, allow }: Narrowing = {}): Promise<T> {
     const branch = this.#branch.child({ services, allow, name: this.places.name(name), kind: "task" });
-    return branch.complete(() => new Work(this.#settings, branch).run(body));
+    return branch.complete(() => this.#derived(branch).run(body));
   }
 
   // The rest is for adapters.
@@ -102,7 +104,7 @@ export class Work {
   agent(name: string, id?: string | number, signal?: AbortSignal): Work {
     const branch = this.#branch.child({ name: this.places.name(name, id), kind: "task" });
     branch.signal = signal ?? this.#branch.signal;
-    return new Work(this.#settings, branch);
+    return this.#derived(branch);
   }
 
   /**
@@ -115,7 +117,7 @@ export class Work {
     const id = digest(this.places.step, "unsaved", ...start);
     const order = orders.get(id) ?? new Order(id);
     orders.set(id, order);
-    return new Work(this.#settings, this.#branch, new Places(this.places.step, order));
+    return this.#derived(this.#branch, new Places(this.places.step, order));
   }
 
   /** Comes before each call of the model. It spawns the agent's carrier, and throws if that is known to be revoked. */
@@ -129,6 +131,10 @@ export class Work {
   /** Returns the work of one tool call or node. It throws if the carrier is known to be revoked. */
   step(...ids: (string | number)[]): Work {
     this.#branch.throwIfEnded();
+    return this.uncheckedStep(...ids);
+  }
+
+  uncheckedStep(...ids: (string | number)[]): Work {
     // A node that began again might ask a model anew.
     this.#branch.tree.whenSuspended = "wait";
     return this.part(...ids);
@@ -136,7 +142,7 @@ export class Work {
 
   /** Returns a part of this work that has keys of its own. */
   part(...ids: (string | number)[]): Work {
-    return new Work(this.#settings, this.#branch, new Places(digest(this.places.step, ...ids), this.places.shared));
+    return this.#derived(this.#branch, new Places(digest(this.places.step, ...ids), this.places.shared));
   }
 
   /** Spawns a job's carrier, and returns its token in the encrypted form that `Runs.runJob` takes. */
@@ -157,9 +163,9 @@ export class Work {
     return digest(cluster, carrier);
   }
 
-  /** Finishes the carrier of a job that its queue has dropped. */
+  /** Finishes the carrier of a job that its queue has dropped. A retry may queue it, so the mark is held back. */
   dropJob(sealed: string): Promise<void> {
-    return new Branch(this.#branch.tree, this.#settings.seals.open(sealed)).release();
+    return new Branch(this.#branch.tree, this.#settings.seals.open(sealed)).holdBack();
   }
 
   /** Says whether a graph's thread can go on later. A run is not finished meanwhile, but a job never comes back. */
@@ -188,8 +194,21 @@ export class Work {
     this.#branch.signal = undefined;
   }
 
+  /** Finishes an agent after `endTurn`, unless it has begun another turn. */
+  async endTurns(signal?: AbortSignal): Promise<void> {
+    if (!this.#branch.betweenTurns || signal?.aborted) return;
+    this.#branch.signal = signal;
+    await this.finish();
+  }
+
   finish(): Promise<void> {
     return this.#branch.finish();
+  }
+
+  #derived(branch: Branch, places?: Places): Work {
+    const work = new Work(this.#settings, branch, places);
+    work.isEdited = this.isEdited;
+    return work;
   }
 
   /** Sends a write with its derived key. After `giveBack`, the next equal write gets that key. */
@@ -202,7 +221,12 @@ export class Work {
       if (this.#divergence) throw this.#divergence;
       const giveBack = () => this.places.giveBack(write.target, content, number);
       try {
-        return { answer: await send(this.places.key(path, number)), giveBack };
+        const key = this.places.key(path, number);
+        const answer = await send(key).catch((error) => {
+          if (reasonOf(error) !== "KEY_REUSED" || !this.isEdited) throw error;
+          return send(digest(key, write.target, content));
+        });
+        return { answer, giveBack };
       } catch (error) {
         giveBack();
         if (error instanceof RootfenceError && error.reason === "KEY_REUSED") {
@@ -214,7 +238,7 @@ export class Work {
         throw error;
       }
     };
-    // Side by side, a later write would be out before that refusal came.
-    return tree.isRetry ? this.places.inTurn(attempt) : attempt();
+    // A model that is asked anew may move a write, which must not be out before that refusal comes.
+    return tree.isRetry && this.places.shared ? this.places.inTurn(attempt) : attempt();
   }
 }

@@ -33,9 +33,9 @@ test("a suspended job that has added a job waits, and does not begin again", asy
   assert.deepEqual(sent, ["tea", "tea"]);
 });
 
-test("a retry sends nothing after a write that differs, and fails", async () => {
+test("a retried agent sends nothing after a write that differs, and fails", async () => {
   const { runs, job, sent } = await jobThatMeets("KEY_REUSED");
-  const both = () => Promise.allSettled(["apology", "tea"].map((item) => current().commit("mail", item)));
+  const both = () => Promise.allSettled(["apology", "tea"].map((item) => current().unsaved().commit("mail", item)));
   await assert.rejects(runs.runJob(job, both, { isRetry: true }), { reason: "KEY_REUSED" });
   assert.deepEqual(sent, ["apology"]);
 });

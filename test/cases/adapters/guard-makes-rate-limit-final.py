@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An upstream answers a guard's effect with 403 and Retry-After, as GitHub's rate limit does. The guide says that a status
 settles as at the proxy, where that frees the key. With --control the status is 429."""
 

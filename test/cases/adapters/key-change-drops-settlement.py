@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A service's key is replaced, and the old one revoked, while a guard's effect is under way. The key's file is updated 2 s
 later, as a mounted secret is. The guard must still settle the effect, or its close must say that it has not.
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A suspension waits for an open permit, and somebody resumes meanwhile. The cluster then answers OVERRULED.
 
 The SDK must not say that the suspension is pending and goes on, while the root acts. With --control nobody resumes.

@@ -98,7 +98,7 @@ class Leftovers:
                 self._sink(method, request)
                 failures = 0
             except Error as error:
-                failures = failures + 1 if is_transient(error) else 0
+                failures = failures + 1 if may_pass(error) else 0
             with self._changed:
                 if failures:
                     self._calls.rotate(-1)
@@ -107,6 +107,11 @@ class Leftovers:
                     self._changed.notify_all()
             if failures:
                 time.sleep(backoff(failures))
+
+
+def may_pass(error: Error) -> bool:
+    """A service's key may be revoked before its file has the new one."""
+    return is_transient(error) or error.reason == "UNAUTHENTICATED"
 
 
 def _keep_running(thread: threading.Thread | None, work: Callable[[], None]) -> threading.Thread:

@@ -18,7 +18,7 @@ from ._token import AUTHORITY, parse_token
 T = TypeVar("T")
 _SUSPENDED_POLL = 1.0
 # A job that held back every finish could fill its root.
-_MAX_HELD_BACK = 300
+MAX_HELD_BACK = 300
 INHERITED = (AUTHORITY,)
 """In place of a carrier's services: those of its parent."""
 
@@ -147,14 +147,14 @@ class Branch:
 
     def finish(self) -> None:
         """It raises no Error: the work is done, and must not be repeated for want of a mark."""
-        self._finished = True
+        self._finished, self.between_turns = True, False
         for task in list(self._tasks.values()):
             if task.between_turns:
                 task.finish()
         if self.tree.is_job and self._is_task:
             with self.tree.lock:
                 self.tree.held_back[self] = None
-            self._mark_held_back(_MAX_HELD_BACK)
+            self._mark_held_back(MAX_HELD_BACK)
         else:
             self._mark()
 

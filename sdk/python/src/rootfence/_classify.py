@@ -1,6 +1,6 @@
 """Decides whether an outside request can still land, and what happened. sdk/vectors/classify.json has the cases."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
@@ -29,8 +29,18 @@ class Verdict:
         return self.outcome == "open"
 
 
+def kind_of_answer(status: int, headers: Sequence[tuple[str, str]]) -> AnswerKind:
+    """Return the kind of a whole HTTP answer from an API. The headers are those of `read_headers`."""
+    kind = kind_of_status(status)
+    asks_for_retry = any(
+        value if name == "retry-after" else name in ("stripe-should-retry", "x-should-retry") and value == "true"
+        for name, value in headers
+    )
+    return "send_again" if kind == "refusal" and status >= 400 and asks_for_retry else kind
+
+
 def kind_of_status(status: int) -> AnswerKind:
-    """Return the kind of a whole HTTP answer from an API."""
+    """Return the kind of an answer with no header that asks for a retry."""
     if status == 202:
         return "started"
     if status in (307, 308, 401, 407, 421, 425, 429):
@@ -84,13 +94,18 @@ def frees_key(outcome: str) -> bool:
     return outcome in ("failed", "not_processed")
 
 
-def _first_set(names: Iterable[str], headers: Iterable[tuple[str, str]]) -> str:
-    """Return the first of the names whose only value is 1. Headers that cannot be read prove nothing."""
+def read_headers(headers: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
+    """Return them with their names in lower case. Headers that cannot be read prove nothing."""
     try:
-        pairs = [(name.lower(), value) for name, value in headers]
+        return [(name.lower(), value) for name, value in headers]
     except (TypeError, ValueError, AttributeError):
         log.warning("a Result's headers are not pairs of text; write headers=response.headers.items()")
-        return ""
+        return []
+
+
+def _first_set(names: Iterable[str], headers: Iterable[tuple[str, str]]) -> str:
+    """Return the first of the names whose only value is 1."""
+    pairs = read_headers(headers)
     return next((name for name in names if [value for other, value in pairs if other == name] == ["1"]), "")
 
 

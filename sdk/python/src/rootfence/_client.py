@@ -413,8 +413,8 @@ class Client:
         try:
             return _persist(attempt, seconds, stops=method in ("Revoke", "Suspend"))
         except Error as error:
-            # A later failure must not hide that the roots are already cut or changed.
-            if unacknowledged:
+            # A later failure must not hide that the roots are already cut or changed, unless that was undone.
+            if unacknowledged and error.reason != "OVERRULED":
                 raise unacknowledged from error
             raise
 
@@ -440,8 +440,8 @@ def _persist(
     try:
         return retry(attempt, seconds, again, new_work=new_work)
     except Error as error:
-        # REVOKED and KEY_REUSED come from the key's own record, so they hold for the earlier attempts too.
-        holds = error.reason == "REVOKED" or (error.reason == "KEY_REUSED" and not stops)
+        # These come from the key's or the request's own record, so they hold for the earlier attempts too.
+        holds = error.reason in ("REVOKED", "OVERRULED") or (error.reason == "KEY_REUSED" and not stops)
         if not uncertain or error.kind == "unknown" or holds:
             raise
         message = f"an earlier attempt may have taken effect, and the last one got {error}"

@@ -18,8 +18,8 @@ import time
 from collections.abc import Callable
 from typing import Self
 
-from ._background import Leftovers, Pulse, log
-from ._classify import classify, frees_key, kind_of_status
+from ._background import Leftovers, Pulse, log, may_pass
+from ._classify import classify, frees_key, kind_of_answer, read_headers
 from ._errors import Error, is_transient, retry
 from ._lock import Lock, Sweeper
 from ._messages import (
@@ -229,8 +229,9 @@ class Guard:
         if result is not None and (slip := _slip_in(result)):
             result, raised = None, slip
 
-        seen = _observe(result, raised)
-        verdict = classify(*seen, read, admitted.get("declarations") or {}, result.headers if result else ())
+        headers = read_headers(result.headers) if result and result.status >= 400 else []
+        seen = _observe(result, raised, headers)
+        verdict = classify(*seen, read, admitted.get("declarations") or {}, headers)
         answered = result
         if result and verdict.same_key != "first_answer":
             result = Result(external_ref=result.external_ref)
@@ -272,7 +273,7 @@ class Guard:
         try:
             return retry(lambda: read_receipt(self._sink("Settle", request)), self._patience)
         except BaseException as error:
-            if not isinstance(error, Error) or is_transient(error):
+            if not isinstance(error, Error) or may_pass(error):
                 self._leftovers.add("Settle", request)
             if not isinstance(error, Error):
                 raise
@@ -303,7 +304,7 @@ def _slip_in(result: Result) -> TypeError | None:
     )
 
 
-def _observe(result: Result | None, raised: BaseException | None) -> tuple[str, int]:
+def _observe(result: Result | None, raised: BaseException | None, headers: list[tuple[str, str]]) -> tuple[str, int]:
     """Return the kind and the status of what an act returned or raised."""
     if isinstance(raised, NotDone):
         return "not_sent", 0
@@ -314,7 +315,7 @@ def _observe(result: Result | None, raised: BaseException | None) -> tuple[str, 
     if result is None:
         return "done", 0
     status = int(result.status)
-    return result.kind or ("done" if isinstance(result.status, NoStatus) else kind_of_status(status)), status
+    return result.kind or ("done" if isinstance(result.status, NoStatus) else kind_of_answer(status, headers)), status
 
 
 def _failure(reason: str, what: str, cause: BaseException) -> Error:

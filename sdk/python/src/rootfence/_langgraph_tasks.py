@@ -7,8 +7,9 @@ they do as before.
 import dataclasses
 import functools
 import itertools
+from collections import deque
 from collections.abc import AsyncIterator, Iterator, Sequence
-from contextlib import aclosing, contextmanager
+from contextlib import aclosing, contextmanager, suppress
 from contextvars import ContextVar
 from json import dumps
 from typing import Any
@@ -17,11 +18,14 @@ from langchain_core.runnables import RunnableConfig
 from langchain_core.runnables.config import var_child_runnable_config
 from langchain_core.tools import BaseTool
 from langgraph._internal._config import ensure_config
+from langgraph.prebuilt import ToolNode
 from langgraph.pregel import Pregel
 from langgraph.types import StateSnapshot
 
 from ._ambient import current, entered_work, locators
+from ._branch import MAX_HELD_BACK, Branch
 from ._errors import Error
+from ._threads import in_thread
 from ._work import Work
 
 _Compiled = Pregel[Any, Any, Any, Any]
@@ -34,53 +38,94 @@ _tool_call: ContextVar[tuple["Task | None", str | None]] = ContextVar("rootfence
 class Task:
     """One attempt at a task. The `names` are those of the tasks that have started its graph, and then its own."""
 
-    def __init__(self, graph: "Graph", namespace: str, names: list[str]) -> None:
+    def __init__(self, graph: "Graph", namespace: str, names: list[str], earlier: "Task | None") -> None:
         self.graph = graph
+        self.is_edited = False
+        """Whether it has the names of a task that stood here before an edit of the state."""
+        self.calls: list[str] = []
+        """The ids of the calls that its ToolNodes were given."""
         self.place = [str(graph.thread), *names]
         self.has_steps = graph.is_saved
         """Whether `current` gives it a step of its own, and one for each of its tool calls."""
         self._namespace = namespace
-        self._started = itertools.count()
-        self._named = itertools.count()
+        self._started: Iterator[int] = earlier._started if earlier else itertools.count()
+        self._named: dict[tuple[str, ...], Iterator[int]] = {}
+        self.unfinished: dict[tuple[str, ...], tuple[int, object]] = {}
+        """By their names, the number and the input of its graphs that have not reached their end."""
+        self._resumable: dict[tuple[str, ...], tuple[int, object]] = earlier.unfinished if earlier else {}
         self._steps: dict[tuple[str, ...], Work] = {}
 
     def step(self, owner: Work, *ids: str) -> Work:
         """Return the same step each time during this attempt."""
-        return self._steps.get(ids) or self._steps.setdefault(ids, owner.step(*self.place, *ids))
+        return self._steps.get(ids) or self._steps.setdefault(ids, self.new_step(owner, *ids))
+
+    def new_step(self, owner: Work, *ids: str) -> Work:
+        step = owner.step(*self.place, *ids)
+        step.is_edited |= self.is_edited
+        return step
 
     def begin_tool_call(self) -> None:
         """The graphs of a tool call that middleware retries must get their first names."""
-        self._named = itertools.count()
+        self._named = {}
 
-    def start_graph(self) -> tuple[int, str, list[str]]:
-        """Return the number and the namespace that LangGraph is to give the task's next graph, and its names."""
-        number = next(self._started)
-        return number, "|".join(_numbered([self._namespace], number)), _numbered(self.place[1:], next(self._named))
+    def name_graph(self, *kind: str) -> list[str]:
+        """Return the names of its next graph. Parallel tool calls race, so each numbers its own."""
+        task, call = _tool_call.get()
+        if task is self and len(self.calls) > 1 and call in self.calls:
+            kind = (*kind, f"call {self.calls.index(call)}")
+        return _numbered([*self.place[1:], *kind], next(self._named.setdefault(kind, itertools.count())))
+
+    def start_graph(self, input: object) -> tuple[int, str, list[str]]:
+        """Return the number and the namespace that LangGraph is to give the task's next graph, and its names.
+
+        A graph that failed in the last attempt with this input gets its number again, and so resumes.
+        """
+        names = self.name_graph()
+        failed = self._resumable.get(tuple(names))
+        number = failed[0] if failed and _is_same(failed[1], input) else next(self._started)
+        self.unfinished[tuple(names)] = number, input
+        return number, "|".join(_numbered([self._namespace], number)), names
 
 
 class Graph:
     """One invocation of a graph."""
 
-    def __init__(self, caller: Work, compiled: _Compiled, given: RunnableConfig | None) -> None:
+    def __init__(self, caller: Work, compiled: _Compiled, input: object, given: RunnableConfig | None) -> None:
         config = ensure_config(compiled.config, given)
         settings, parent, own = config["configurable"], _task_of(config), compiled.checkpointer
-        number, self._namespace, names = parent.start_graph() if parent else (0, "", [])
+        number, self._namespace, names = parent.start_graph(input) if parent else (0, "", [])
+        self._parent, self._names = parent, tuple(names)
+        # The agents that have answered under the outermost graph, oldest first.
+        self._answered: deque[Branch] = parent.graph._answered if parent else deque()
         self.caller = caller
         self.thread = settings.get("thread_id")
         self.has_turns = not parent or own is True
         """Whether a later invocation may go on with its thread, and so with its carrier."""
         self._saver = None if own is False else settings.get(_SAVER, own)
         self.is_saved = self._saver not in (None, True)
+        # A call's own `configurable` replaces its task's, and LangGraph then takes the graph for no subgraph.
+        starter = parent or (None if self.is_saved else _task_of(var_child_runnable_config.get()))
+        if starter and not parent:
+            names = starter.name_graph("detached")
+        elif not starter:
+            names = _outside_place()[1:]
+        self._is_edited = bool(starter and starter.is_edited)
+        # The place of the nearest task above it that has a checkpoint, which is where a retry may resume.
+        self._saved_at: list[str] = []
+        if starter:
+            self._saved_at = starter.place if starter.graph.is_saved else starter.graph._saved_at
         is_anew = not self.is_saved or (not self.has_turns and "|".join(names) != self._namespace)
         # If its tasks have new ids in each attempt, the names that stand for its namespace.
         self._prefix = names if is_anew else None
         # Which of its caller's graphs it is, if no task or checkpoint tells.
-        self._ordinal = 0 if parent or self.is_saved else caller.places.count("graph")
+        self._ordinal = 0 if starter or self.is_saved else caller.places.count("graph")
         # By position, the id of the first task that stood there.
         self._first_ids: dict[str, str] = {}
         self._tasks: dict[tuple[str, int], Task] = {}
+        self._latest: dict[str, Task] = {}
 
-        is_readable = self.is_saved and self.thread is not None
+        # Under a task of a graph that began outside the run, the thread's state is that graph's.
+        is_readable = self.is_saved and self.thread is not None and bool(parent or _SCRATCHPAD not in settings)
         checkpoint = settings.get("checkpoint_id") or settings.get("checkpoint_map", {}).get(self._namespace)
         latest = self._at("|".join(names)) if is_anew else self._at(self._namespace, checkpoint)
         self.unread = latest if is_readable else None
@@ -92,7 +137,7 @@ class Graph:
         # A task's id comes from its checkpoint. If a crash lost that, the task would run again with other keys.
         settings = settings | {_GRAPH: self, "__pregel_durability": "sync" if self.is_saved else "async"}
         if parent:
-            # LangGraph goes on counting in a task's retry, whose subgraphs would miss their checkpoints and begin anew.
+            # LangGraph goes on counting in a task's retry, so a failed subgraph would miss its checkpoints.
             settings[_SCRATCHPAD] = dataclasses.replace(settings[_SCRATCHPAD], subgraph_counter=lambda: number)
         self.config: RunnableConfig = {**(given or {}), "configurable": settings}
 
@@ -109,6 +154,9 @@ class Graph:
         else:
             # An edit makes a checkpoint, in which the waiting tasks have new ids and a later step.
             step, waiting = self._edited or (step, set(_ids_of(state, step)))
+            if self._edited and all(task.result is not None for task in state.tasks):
+                # That step was over, so the tasks of a fork or of a loop's next round are other tasks.
+                waiting = set()
             ids = {position: id for position, id in _ids_of(state, step).items() if position in waiting}
             self._first_ids |= ids
             self._edited = step, set(ids)
@@ -116,6 +164,22 @@ class Graph:
         if state.parent_config and (self._prefix is not None or metadata.get("source") in ("update", "fork")):
             earlier = state.parent_config["configurable"]
             self.unread = self._at(earlier["checkpoint_ns"], earlier["checkpoint_id"])
+
+    def finish_later(self, agent: Branch) -> None:
+        """A task's retry starts the agent again with this carrier, so no seal may take it yet."""
+        self._answered.append(agent)
+        self._finish_agents(MAX_HELD_BACK)
+
+    def close(self, *, has_failed: bool) -> None:
+        if not self._parent:
+            self._finish_agents(0)
+        elif not has_failed:
+            self._parent.unfinished.pop(self._names, None)
+
+    def _finish_agents(self, leave: int) -> None:
+        while len(self._answered) > leave:
+            if (agent := self._answered.popleft()).between_turns:
+                agent.finish()
 
     def set_resumable(self, resumable: bool) -> None:
         """A run is not finished while its thread can go on later. A job never comes back."""
@@ -125,7 +189,7 @@ class Graph:
 
     def for_tool_calls(self, owner: Work) -> Work:
         """Return the work whose steps are tool calls. Without checkpoints, a retry asks the model anew."""
-        return owner if self.is_saved else owner.unsaved()
+        return owner if self.is_saved else owner.unsaved(*self._saved_at)
 
     def task(self, config: RunnableConfig) -> Task:
         settings, metadata = config["configurable"], config["metadata"]
@@ -133,19 +197,26 @@ class Graph:
         attempt = namespace, settings["__pregel_runtime"].execution_info.node_attempt
         if known := self._tasks.get(attempt):
             return known
+        task = self._latest[namespace] = self._tasks.setdefault(attempt, self._begin(namespace, metadata))
+        return task
+
+    def _begin(self, namespace: str, metadata: dict[str, Any]) -> Task:
+        earlier = self._latest.get(namespace)
         *prefix, name = namespace.split("|")
         if "langgraph_path" not in metadata:
             # A call's own metadata has replaced the task's, and the caller's config may still have that.
             metadata = (var_child_runnable_config.get() or {}).get("metadata", {})
         if metadata.get("langgraph_checkpoint_ns") != namespace:
-            return self._tasks.setdefault(attempt, Task(self, namespace, [*prefix, name]))
+            return Task(self, namespace, [*prefix, name], earlier)
         node = metadata["langgraph_node"]
         position = _position(metadata["langgraph_step"], node, metadata["langgraph_path"])
         if self._prefix is not None:
             prefix, name = self._prefix, f"{node}:{self._ordinal} {position}"
         if position in self._first_ids:
             name = f"{node}:{self._first_ids[position]}"
-        return self._tasks.setdefault(attempt, Task(self, namespace, [*prefix, name]))
+        task = Task(self, namespace, [*prefix, name], earlier)
+        task.is_edited = self._is_edited or (self._prefix is None and not namespace.endswith(name))
+        return task
 
     def _at(self, namespace: str, checkpoint: str | None = None) -> RunnableConfig:
         exact = {"checkpoint_id": checkpoint} if checkpoint else {}
@@ -160,8 +231,25 @@ def running_task() -> tuple[Work, Task]:
     raise Error("INVALID", "no graph is under way here; give this to a graph, and invoke that inside a run")
 
 
+def node_step() -> Work:
+    """Return a new step for the task that called this code."""
+    work = entered_work() or current()
+    if not _task_of(var_child_runnable_config.get()) and (place := _outside_place()):
+        return work.step(*place)
+    return running_task()[1].new_step(work)
+
+
+def _outside_place() -> list[str]:
+    """Return the thread and the names of a running task whose graph began outside the run, if there is one."""
+    settings = (var_child_runnable_config.get() or {}).get("configurable", {})
+    namespace = settings.get("checkpoint_ns")
+    return [str(settings.get("thread_id")), *namespace.split("|")] if namespace else []
+
+
 def _task_of(config: RunnableConfig | None) -> Task | None:
-    graph: Graph | None = config.get("configurable", {}).get(_GRAPH) if config else None
+    settings = config.get("configurable", {}) if config else {}
+    # A node may pass its settings on without LangGraph's own.
+    graph: Graph | None = settings.get(_GRAPH) if settings.keys() >= {"checkpoint_ns", _SCRATCHPAD} else None
     return graph.task(config) if graph and config else None
 
 
@@ -171,8 +259,16 @@ def _locate(work: Work) -> Work:
         return work
     callers_task, call = _tool_call.get()
     if callers_task is not task or call is None:
-        return task.step(work)
+        # A conditional edge runs in its node's task, and must not get the keys of that node's wrapper.
+        return task.step(work, "rootfence", "unwrapped")
     return task.step(task.graph.for_tool_calls(work), call)
+
+
+def _is_same(one: object, other: object) -> bool:
+    """Some values, such as arrays, raise when they are compared."""
+    with suppress(Exception):
+        return one is other or bool(one == other)
+    return False
 
 
 def _numbered(names: list[str], number: int) -> list[str]:
@@ -192,6 +288,7 @@ _plain: dict[str, Any] = {
     "astream": Pregel.astream,
     "run": BaseTool.run,
     "arun": BaseTool.arun,
+    "_parse_input": ToolNode._parse_input,
 }
 
 
@@ -199,11 +296,16 @@ def _stream(self: _Compiled, input: object, config: RunnableConfig | None = None
     if not (caller := entered_work()):
         yield from _plain["stream"](self, input, config, **options)
         return
-    graph = Graph(caller, self, config)
+    graph = Graph(caller, self, input, config)
     while graph.unread:
         graph.read(self.get_state(graph.unread))
     graph.set_resumable(True)
-    yield from _plain["stream"](self, input, graph.config, **graph.options(options))
+    try:
+        yield from _plain["stream"](self, input, graph.config, **graph.options(options))
+    except Exception:
+        graph.close(has_failed=True)
+        raise
+    graph.close(has_failed=False)
     if graph.end:
         graph.set_resumable(bool(self.get_state(graph.end).tasks))
 
@@ -212,14 +314,21 @@ async def _astream(
     self: _Compiled, input: object, config: RunnableConfig | None = None, **options: Any
 ) -> AsyncIterator[object]:
     caller = entered_work()
-    if graph := caller and Graph(caller, self, config):
+    if graph := caller and Graph(caller, self, input, config):
         while graph.unread:
             graph.read(await self.aget_state(graph.unread))
         graph.set_resumable(True)
         config, options = graph.config, graph.options(options)
-    async with aclosing(_plain["astream"](self, input, config, **options)) as chunks:
-        async for chunk in chunks:
-            yield chunk
+    try:
+        async with aclosing(_plain["astream"](self, input, config, **options)) as chunks:
+            async for chunk in chunks:
+                yield chunk
+    except Exception:
+        if graph:
+            await in_thread(functools.partial(graph.close, has_failed=True))
+        raise
+    if graph:
+        await in_thread(functools.partial(graph.close, has_failed=False))
     if graph and graph.end:
         graph.set_resumable(bool((await self.aget_state(graph.end)).tasks))
 
@@ -244,11 +353,19 @@ async def _arun(self: BaseTool, *args: Any, **options: Any) -> Any:
         return await _plain["arun"](self, *args, **options)
 
 
+def _parse_input(self: ToolNode, *args: Any, **options: Any) -> Any:
+    parsed = _plain["_parse_input"](self, *args, **options)
+    if task := _task_of(var_child_runnable_config.get()):
+        task.calls += [call["id"] for call in parsed[0]]
+    return parsed
+
+
 locators.append(_locate)
 for _owner, _name, _wrapper in (
     (Pregel, "stream", _stream),
     (Pregel, "astream", _astream),
     (BaseTool, "run", _run),
     (BaseTool, "arun", _arun),
+    (ToolNode, "_parse_input", _parse_input),
 ):
     setattr(_owner, _name, functools.wraps(_plain[_name])(_wrapper))

@@ -79,7 +79,7 @@ class Result:
     kind: AnswerKind | None = None
     """By default, that of the status, and done if there is no status."""
     headers: Iterable[tuple[str, str]] = ()
-    """Such as response.headers.items(). They are needed only for a declared --not-sent-header, and are not kept."""
+    """Such as response.headers.items(). They count for Retry-After and a --not-sent-header, and are not kept."""
 
 
 @dataclass(frozen=True)

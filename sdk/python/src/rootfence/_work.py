@@ -43,6 +43,8 @@ class Work:
         """For adapters."""
         self.places = places or Places()
         """For adapters."""
+        self.is_edited = False
+        """For adapters: a person has changed its input, so a write that differs from an earlier attempt's is new."""
         self._proxies = proxies
         self._diverged = False
 
@@ -78,22 +80,23 @@ class Work:
 
     def child(self, name: str, services: Sequence[str] | None = None, allow: Sequence[str] | None = None) -> "Work":
         spec = CarrierSpec(name, INHERITED if services is None else services, "task", allow)
-        return Work(self._proxies, self.branch.child(spec))
+        return self._derived(self.branch.child(spec))
 
     def agent(self, name: str, which: str) -> "Work":
         """Return the work of an agent that this work has started."""
         return self.child(self.places.name(name, which))
 
-    def unsaved(self) -> "Work":
-        """Return this work as one whose model a retry asks anew, so that its tool calls get other ids.
+    def unsaved(self, *start: str) -> "Work":
+        """Return this work as one whose model a retry asks anew from the `start`, so that its tool calls get other ids.
 
         In a job its steps then number their writes together. A retry's write meets the first attempt's at its place.
         """
         if not self.branch.tree.is_job or self.places.shared:
             return self
         step = self.places.step
-        order = self.branch.orders.setdefault(step, Order(digest(step, "unsaved")))
-        return Work(self._proxies, self.branch, Places(step, order))
+        id = digest(step, "unsaved", *start)
+        order = self.branch.orders.setdefault(id, Order(id))
+        return self._derived(self.branch, Places(step, order))
 
     def before_model(self) -> None:
         """Spawn the agent's carrier, and raise if that is known to be revoked."""
@@ -107,7 +110,7 @@ class Work:
         self.branch.raise_if_ended()
         # A node that began again might ask a model anew.
         self.branch.tree.when_suspended = "wait"
-        return Work(self._proxies, self.branch, Places(digest(self.places.step, *ids), self.places.shared))
+        return self._derived(self.branch, Places(digest(self.places.step, *ids), self.places.shared))
 
     def job(self, name: str, which: str | None = None) -> "Work":
         """Spawn a job's carrier, and return its work. Without `which`, each call means another job."""
@@ -119,10 +122,15 @@ class Work:
 
     def successor(self, name: str, which: str | None) -> "Work":
         """Return the work of a job that is queued outside this work's body."""
-        return Work(self._proxies, self.branch.child(CarrierSpec(self.places.name(name, which), INHERITED, "job")))
+        return self._derived(self.branch.child(CarrierSpec(self.places.name(name, which), INHERITED, "job")))
 
     def entered(self) -> AbstractContextManager["Work"]:
         return entered(self)
+
+    def _derived(self, branch: Branch, places: Places | None = None) -> "Work":
+        work = Work(self._proxies, branch, places)
+        work.is_edited = self.is_edited
+        return work
 
     def _request(self, service: str, method: str, path: str, options: RequestOptions) -> _Call[Response]:
         if service not in self._proxies:
@@ -177,10 +185,15 @@ class Work:
 
         def call() -> T:
             nonlocal settled
-            # Side by side, a write that has moved would be out before an earlier one's KEY_REUSED came.
-            if earlier and self.branch.tree.is_retry:
+            # A model that is asked anew may move a write, which must not be out before an earlier one's KEY_REUSED.
+            if earlier and self.branch.tree.is_retry and self.places.shared:
                 earlier.wait()
-            answer = self.branch.use(lambda token: send(token, key))
+            try:
+                answer = self.branch.use(lambda token: send(token, key))
+            except Error as error:
+                if error.reason != "KEY_REUSED" or not self.is_edited:
+                    raise
+                answer = self.branch.use(lambda token: send(token, digest(key, request)))
             settled = is_settled(answer)
             return answer
 

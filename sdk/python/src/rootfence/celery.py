@@ -5,8 +5,9 @@ import hmac
 from collections.abc import Mapping, Sequence
 from copy import deepcopy
 from typing import Any
+from weakref import WeakSet
 
-from celery import Task, current_app, signals
+from celery import Celery, Task, current_app, signals
 from celery.app.task import Context
 from celery.exceptions import Retry
 from cryptography.fernet import Fernet, InvalidToken, MultiFernet
@@ -26,6 +27,8 @@ _MUTABLE = ("args", "kwargs", "headers", "chain", "callbacks", "errbacks")
 _SUCCEEDED = ("succeeded",)
 _MIN_SECRET = 32
 _SUSPENDED_DELAY = 2
+# Those that have fenced tasks. Celery's `current_app` is another one in any thread but the one that made them.
+_apps: WeakSet[Celery] = WeakSet()
 
 
 def fenced_task(runs: Runs, secrets: Sequence[str]) -> type[Task]:
@@ -44,6 +47,11 @@ def fenced_task(runs: Runs, secrets: Sequence[str]) -> type[Task]:
 class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
     _runs: Runs
     _seals: MultiFernet
+
+    @classmethod
+    def on_bound(cls, app: Celery) -> None:
+        super().on_bound(app)
+        _apps.add(app)
 
     def apply_async(self, args: Any = None, kwargs: Any = None, *more: Any, **options: Any) -> Any:
         # A chord's body is sent by whichever task ends last, so a retry could give it another carrier and other keys.
@@ -159,6 +167,11 @@ class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
             raise Error("UNAUTHENTICATED", message) from None
 
 
+def _fenced_named(name: str) -> _FencedTask | None:
+    tasks = (app.tasks.get(name) for app in (current_app, *_apps))
+    return next((task for task in tasks if isinstance(task, _FencedTask)), None)
+
+
 def _sealed(request: Context) -> str | None:
     return (request.headers or {}).get(_HEADER)
 
@@ -190,7 +203,10 @@ def _with_carriers(canvas: Mapping[str, Any]) -> tuple[dict[str, Any], bool]:
         return {**canvas, "kwargs": {**canvas["kwargs"], "tasks": _each_with_carriers(canvas["kwargs"]["tasks"])}}, True
     if kind == "chord":
         return dict(canvas), True
-    if isinstance(task := current_app.tasks.get(canvas["task"]), _FencedTask):
+    if task := _fenced_named(canvas["task"]):
+        if work := entered_work():
+            # Celery swallows a signal's error, and would send the plain task at each beginning of a suspended job.
+            work.branch.tree.when_suspended = "wait"
         return {**canvas, "options": task._with_carrier(options)}, True
     links = {"link": _each_with_carriers(options["link"])} if options.get("link") else {}
     return {**canvas, "options": {**options, **links}}, False
@@ -214,7 +230,7 @@ def _pass_over_plain_task(sender: str, body: object, **_: object) -> None:
     """A plain task has no token, so the fenced tasks that follow it get their carriers when it is sent."""
     previous = current_app.current_worker_task
     has_token = entered_work() or (isinstance(previous, _FencedTask) and _sealed(previous.request))
-    if not has_token or not isinstance(body, tuple) or isinstance(current_app.tasks.get(sender), _FencedTask):
+    if not has_token or not isinstance(body, tuple) or _fenced_named(sender):
         return
     later = body[2]
     if later["callbacks"]:

@@ -15,7 +15,7 @@ from langgraph.types import Command
 
 from ._ambient import current
 from ._errors import Error
-from ._langgraph_tasks import Graph, running_task
+from ._langgraph_tasks import Graph, node_step, running_task
 from ._threads import in_thread
 from ._work import Work
 
@@ -47,10 +47,6 @@ def fenced_node(node: Any) -> Any:
     In a Runnable, such as a ToolNode, each tool call has its own.
     """
 
-    def step(*_: object) -> Work:
-        work, task = running_task()
-        return work.step(*task.place)
-
     def call(state: object, config: RunnableConfig) -> object:
         running_task()[1].has_steps = True
         return node.invoke(state, config)
@@ -59,7 +55,9 @@ def fenced_node(node: Any) -> Any:
         running_task()[1].has_steps = True
         return await node.ainvoke(state, config)
 
-    return RunnableLambda(call, acall, node.get_name()) if isinstance(node, Runnable) else _in_step(node, step)
+    if isinstance(node, Runnable):
+        return RunnableLambda(call, acall, node.get_name())
+    return _in_step(node, lambda *_: node_step())
 
 
 def _in_step(function: Callable[..., Any], step: Callable[..., Work]) -> Callable[..., Any]:
@@ -81,7 +79,9 @@ def _under(agent: str, other: _Middleware) -> _Middleware:
     def step(hook: str, *args: Any) -> Work:
         _, task = running_task()
         call = [args[0].tool_call["id"] or ""] if hook == "wrap_tool_call" else []
-        work = task.graph.for_tool_calls(_agent(agent)).step(*task.place, other.name, hook, *call)
+        # A hook inside a retrying middleware may record each attempt, so its writes go on counting.
+        work = task.step(task.graph.for_tool_calls(_agent(agent)), other.name, hook, *call)
+        work.branch.raise_if_ended()
         _hook_steps[work] = task.graph
         return work
 
@@ -105,10 +105,10 @@ class _Rootfence(_Middleware):
         self._name = name
 
     def after_agent(self, state: object, runtime: Any) -> None:
-        branch = _agent(self._name).branch
-        branch.between_turns = running_task()[1].graph.has_turns
-        if not branch.between_turns:
-            branch.finish()
+        branch, graph = _agent(self._name).branch, running_task()[1].graph
+        branch.between_turns = True
+        if not graph.has_turns:
+            graph.finish_later(branch)
 
     async def aafter_agent(self, state: object, runtime: Any) -> None:
         await in_thread(lambda: self.after_agent(state, runtime))
@@ -158,7 +158,7 @@ class _Calls(_Middleware):
     def _tool_step(self, request: ToolCallRequest) -> Work:
         _, task = running_task()
         task.begin_tool_call()
-        return task.graph.for_tool_calls(_agent(self._name)).step(*task.place, request.tool_call["id"] or "")
+        return task.new_step(task.graph.for_tool_calls(_agent(self._name)), request.tool_call["id"] or "")
 
 
 def _report_stop(request: ToolCallRequest, error: Error) -> ToolMessage:
