@@ -2844,10 +2844,7 @@ type VouchRequest struct {
 	Note string `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`
 	// Silent nodes that the operator knows to have stopped, and not only to be cut off. A vouch that needs one is INVALID
 	// without it, and names it.
-	Stopped []string `protobuf:"bytes,3,rep,name=stopped,proto3" json:"stopped,omitempty"`
-	// Also lets an empty replica go on without the silent members, which stopped must all name. What only they and the
-	// lost disk had is lost.
-	AcceptLoss    bool `protobuf:"varint,4,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	Stopped       []string `protobuf:"bytes,3,rep,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2901,13 +2898,6 @@ func (x *VouchRequest) GetStopped() []string {
 		return x.Stopped
 	}
 	return nil
-}
-
-func (x *VouchRequest) GetAcceptLoss() bool {
-	if x != nil {
-		return x.AcceptLoss
-	}
-	return false
 }
 
 type VouchResponse struct {
@@ -4465,13 +4455,11 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"H\n" +
 	"\x14CheckRestartResponse\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x1c\n" +
-	"\tobstacles\x18\x02 \x03(\tR\tobstacles\"q\n" +
+	"\tobstacles\x18\x02 \x03(\tR\tobstacles\"P\n" +
 	"\fVouchRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04note\x18\x02 \x01(\tR\x04note\x12\x18\n" +
-	"\astopped\x18\x03 \x03(\tR\astopped\x12\x1f\n" +
-	"\vaccept_loss\x18\x04 \x01(\bR\n" +
-	"acceptLoss\"G\n" +
+	"\astopped\x18\x03 \x03(\tR\astopped\"G\n" +
 	"\rVouchResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12\x1e\n" +
 	"\n" +

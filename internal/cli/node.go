@@ -131,7 +131,6 @@ It exits 0 if it is safe, 3 if it is not, and 1 if it could not ask.`,
 func newVouchCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
 	var note string
 	var stopped []string
-	var acceptLoss bool
 	command := &cobra.Command{
 		Use:   "vouch NODE --note TEXT",
 		Short: "Vouch that a node's disk is current, so that it stops waiting for members or the archive",
@@ -153,7 +152,7 @@ off could later let an older copy of this disk join, so the vouch does not pass 
 				cluster,
 				args[0],
 				apiv1.ClusterClient.Vouch,
-				&apiv1.VouchRequest{Node: args[0], Note: note, Stopped: stopped, AcceptLoss: acceptLoss},
+				&apiv1.VouchRequest{Node: args[0], Note: note, Stopped: stopped},
 			)
 			if err != nil {
 				return err
@@ -167,16 +166,13 @@ off could later let an older copy of this disk join, so the vouch does not pass 
 				return err
 			}
 			return fmt.Errorf("nobody can vouch for %s on %s, which is empty or has lost entries; "+
-				"bring back the members that it waits for or, if they are gone for good and another member has "+
-				"the data, name them with --stopped and add --accept-loss",
+				"bring back the members that it waits for or, if they are gone for good, restore from the archive",
 				strings.Join(reply.Incomplete, ", "), args[0])
 		},
 	}
 	command.Flags().StringVar(&note, "note", "", "how you know that the disk is current, for the audit log")
 	command.Flags().Var(namesOf(&stopped), "stopped",
 		"a silent `NODE` that has stopped and is not only cut off, if the vouch asks for that")
-	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, "let an empty replica go on without the stopped "+
-		"members, which loses the effects and revokes that only they and the lost disk had")
 	requireFlags(command, "note")
 	return command
 }

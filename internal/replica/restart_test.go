@@ -333,20 +333,16 @@ func TestAWitnessThatHasSeenAMoveLetsNoBackupJoin(t *testing.T) {
 	w.heal(A, B, F, D, E)
 }
 
-func TestAnEmptyDiskPassesALostMemberOnlyIfTheLossIsAccepted(t *testing.T) {
+func TestNoVouchLetsAnEmptyDiskPassALostMember(t *testing.T) {
 	w := newWorld(t, 1, 3, A, B, C)
 	w.mustWrite(3, A, A, B, C)
+	w.mustWrite(1, A, A, B)
 	w.crash(A)
 	w.restore(B, w.node(B).emptied())
-	if err := w.node(B).AcceptLoss(group, A, C); !errors.Is(err, reason.Invalid) {
-		t.Fatalf("with nobody to copy from: %v", err)
-	}
 	w.run(2*time.Second, B, C)
-	for _, stopped := range [][]nodeID{nil, {A}} {
-		err := w.node(B).AcceptLoss(group, stopped...)
-		if w.run(3*time.Second, B, C); err != nil || w.ready(B, C) != (stopped != nil) {
-			t.Fatalf("with %v stopped it says %v, and B is %+v", stopped, err, w.node(B).status())
-		}
+	err := w.node(B).Vouch(group, A)
+	if w.run(3*time.Second, B, C); !errors.Is(err, reason.Invalid) || w.ready(B, C) {
+		t.Fatalf("the vouch says %v, and B is %+v", err, w.node(B).status())
 	}
 	w.heal(A, B, C)
 }

@@ -16,16 +16,6 @@ import (
 // members that have not answered its poll, and is no longer suspect. stopped has the nodes that the operator knows to
 // have stopped, and the vouch does nothing if Status.MustHaveStopped asks for more.
 func (n *Node) Vouch(group topology.GroupID, stopped ...topology.NodeID) error {
-	return n.endWait(group, stopped, false)
-}
-
-// AcceptLoss is Vouch, and also takes a replica for which Status.CanCopy holds.
-// What only the stopped members and its lost disk had is lost.
-func (n *Node) AcceptLoss(group topology.GroupID, stopped ...topology.NodeID) error {
-	return n.endWait(group, stopped, true)
-}
-
-func (n *Node) endWait(group topology.GroupID, stopped []topology.NodeID, acceptsLoss bool) error {
 	var status *Status
 	r := n.replica(group)
 	if r != nil {
@@ -38,49 +28,36 @@ func (n *Node) endWait(group topology.GroupID, stopped []topology.NodeID, accept
 		return reason.Unavailable.Errorf("the replica of group %d is still opening its store; try again", group)
 	case len(status.Older) > 0:
 		return reason.Invalid.Errorf("%s %s", n.Map().NodeName(status.Older[0]), OlderAdvice)
-	case !status.HasEnough(acceptsLoss) && len(status.WaitingFor) > 0:
+	case status.Incomplete && len(status.WaitingFor) > 0:
 		return reason.Invalid.Errorf("the replica of group %d is empty or has lost entries, "+
 			"so nobody can vouch for it; bring back the members that it waits for", group)
 	}
-	r.post(Internal, func() { r.restart.vouch(stopped, acceptsLoss) })
+	r.post(Internal, func() { r.restart.vouch(stopped) })
 	return nil
 }
 
-func (rule *restartRule) vouch(stopped []topology.NodeID, acceptsLoss bool) {
+func (rule *restartRule) vouch(stopped []topology.NodeID) {
 	r := rule.replica
 	if r.log == nil {
 		return
 	}
 	r.publish()
-	if s := r.status.Load(); !s.HasEnough(acceptsLoss) || len(s.MustHaveStopped(stopped)) > 0 || len(s.Older) > 0 {
+	if s := r.status.Load(); s.Incomplete || len(s.MustHaveStopped(stopped)) > 0 || len(s.Older) > 0 {
 		return
 	}
-	if !r.incomplete() { // Accepting a loss says nothing of the other members' disks.
-		rule.clear()
-	}
+	rule.clear()
 	if r.recovery.IsPolling() {
 		r.logger.Warn("an operator vouched for this disk", "unanswered", rule.awaited())
 		rule.endRound()
 	}
 }
 
-// canCopy reports that a member which has answered has all that this replica knows to be committed.
-func (rule *restartRule) canCopy() bool {
-	return !rule.replica.recovery.IsShort() && slices.ContainsFunc(rule.peers, func(p *peer) bool {
-		return p.report != nil && p.report.last.index > 0 && !p.report.last.less(rule.replica.committed)
-	})
-}
-
-// HasEnough reports that the replica's log is no obstacle to a vouch.
-func (s *Status) HasEnough(acceptsLoss bool) bool { return !s.Incomplete || acceptsLoss && s.CanCopy }
-
 // MustHaveStopped returns the silent nodes that make a vouch unsafe, given those that are known to have stopped.
 func (s *Status) MustHaveStopped(stopped []topology.NodeID) []topology.NodeID {
 	running := slices.DeleteFunc(slices.Clone(s.WaitingFor), func(id topology.NodeID) bool {
-		return slices.Contains(stopped, id) || !s.Incomplete && !slices.Contains(s.Voters, id)
+		return slices.Contains(stopped, id) || !slices.Contains(s.Voters, id)
 	})
-	// A replica that has lost its log may have forgotten a vote for any of them.
-	if s.Recovery.HasJoined() || !s.Incomplete && 2*(len(running)+1) <= len(s.Voters) {
+	if s.Recovery.HasJoined() || 2*(len(running)+1) <= len(s.Voters) {
 		return nil
 	}
 	return running

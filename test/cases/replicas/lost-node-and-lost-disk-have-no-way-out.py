@@ -1,4 +1,4 @@
-# mark: fixed
+# mark: open
 """One of three sinks is gone for good, and a second loses its disk. The third runs, and has everything. The commands that
 the manual and the refusals name must bring the group back. With --control the second only loses its power."""
 
@@ -28,7 +28,7 @@ with tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
         c.start("sink-3")
         time.sleep(5)
         for command in (
-            "vouch sink-1 --note sink-0-is-gone --stopped sink-0 --accept-loss",
+            "vouch sink-1 --note sink-0-is-gone --stopped sink-0",
             "vouch sink-2 --note sink-0-is-gone",
             "replace sink-0 sink-3 --dead",
             "remove sink-0 --stopped",
