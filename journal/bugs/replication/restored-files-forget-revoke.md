@@ -7,7 +7,7 @@ Status: fixed.
 **Cause.** Two signs went unused. Copied files have new times of birth, and a machine that has not rebooted remembers how far its log had come.
 
 **Fix.** Each start makes an empty file that is named after its own time of birth, and the keepsakes have the number of a recent batch. If either does not match, the node marks each of its replicas as a *copy*, on disk, before the evidence is used up.
-A copy joins only beside a member whose log is no copy, or by a vouch. The mark goes when it has caught up (`internal/replica/copies.go`). The rule holds from cluster version 7.
+A copy joins only beside a member whose log is no copy, or by a vouch. The mark goes when it has caught up (`internal/replica/copies.go`). Version 6 has [a rule of its own](backup-from-before-upgrade-forgets-revoke.md).
 
 | attempt | what was wrong |
 |---|---|

@@ -1,4 +1,4 @@
-# mark: open
+# mark: by-hand
 """Repair has replaced sink-0 by sink-3, and that replica is on its way to sink-4 when the sinks lose power. sink-3 still
 votes, and has everything. sink-1 and sink-2 return on empty disks, and sink-0 on its own. They must wait for sink-3.
 
