@@ -38,8 +38,7 @@ func (a *Server) GetActivity(ctx context.Context, r *apiv1.GetActivityRequest) (
 		}
 	}
 	if r.Carrier != "" && len(out.Carriers) == 0 {
-		return nil, reason.NotFound.Errorf("%s has no carrier %.200q; `rootfence root tree` shows them",
-			root, r.Carrier)
+		return nil, errNoCarrier(root, r.Carrier)
 	}
 	partitions, err := a.groups(detail.Partitions)
 	if err != nil {
@@ -58,6 +57,18 @@ func (a *Server) GetActivity(ctx context.Context, r *apiv1.GetActivityRequest) (
 	} else if isFinal(states[0]) {
 		return nil, errOver(root)
 	}
+	// Nor do the partitions count a carrier that has been sealed meanwhile.
+	after, err := a.read(ctx, &pb.Inspect{Root: epochOf(root)})
+	if err != nil {
+		return nil, err
+	}
+	out.Carriers = slices.DeleteFunc(out.Carriers, func(c *apiv1.CarrierActivity) bool {
+		carrier, err := ident.ParseCarrier(c.Id)
+		return err == nil && after.Sealed.Has(carrier)
+	})
+	if r.Carrier != "" && len(out.Carriers) == 0 {
+		return nil, errNoCarrier(root, r.Carrier)
+	}
 	for i, failure := range failures {
 		if failure != nil {
 			out.Unreachable = append(out.Unreachable, partitions[i].Name)
@@ -65,6 +76,10 @@ func (a *Server) GetActivity(ctx context.Context, r *apiv1.GetActivityRequest) (
 	}
 	addUp(out, parts)
 	return out, nil
+}
+
+func errNoCarrier(root ident.Root, id string) error {
+	return reason.NotFound.Errorf("%s has no carrier %.200q; `rootfence root tree` shows them", root, id)
 }
 
 func errOver(root ident.Root) error {

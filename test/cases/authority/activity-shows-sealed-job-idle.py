@@ -1,4 +1,4 @@
-# mark: open
+# mark: by-hand
 """Each job of a busy root has one confirmed effect. A node is paused while it answers GetActivity, and the jobs finish
 and are sealed meanwhile. No answer may list a job with no call. --control finishes no job."""
 
