@@ -777,7 +777,9 @@ func (x *GetBundleResponse) GetBundle() []byte {
 type GetStopReportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Epoch 0 means the newest.
-	Roots         []*commonv1.RootEpoch `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	Roots []*commonv1.RootEpoch `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	// If roots is what RevokeCarrier answered, the id of that carrier. A root's own revoke does not say which was meant.
+	Carrier       string `protobuf:"bytes,2,opt,name=carrier,proto3" json:"carrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,6 +821,13 @@ func (x *GetStopReportRequest) GetRoots() []*commonv1.RootEpoch {
 	return nil
 }
 
+func (x *GetStopReportRequest) GetCarrier() string {
+	if x != nil {
+		return x.Carrier
+	}
+	return ""
+}
+
 // How things stand now, where a certificate says how they stood at a cut. It is not signed.
 type StopReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -832,8 +841,10 @@ type StopReport struct {
 	// The rest is for people, in the words of the command line. The summary counts what has stopped.
 	Summary string `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
 	// What still acts or may still land, and why.
-	Findings      []string    `protobuf:"bytes,5,rep,name=findings,proto3" json:"findings,omitempty"`
-	Next          []*NextStep `protobuf:"bytes,6,rep,name=next,proto3" json:"next,omitempty"`
+	Findings []string    `protobuf:"bytes,5,rep,name=findings,proto3" json:"findings,omitempty"`
+	Next     []*NextStep `protobuf:"bytes,6,rep,name=next,proto3" json:"next,omitempty"`
+	// Epochs outside a carrier's stop under which its descendants may have had children. The report is then partial.
+	SpawnedUnder  []*commonv1.RootEpoch `protobuf:"bytes,7,rep,name=spawned_under,json=spawnedUnder,proto3" json:"spawned_under,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +917,13 @@ func (x *StopReport) GetFindings() []string {
 func (x *StopReport) GetNext() []*NextStep {
 	if x != nil {
 		return x.Next
+	}
+	return nil
+}
+
+func (x *StopReport) GetSpawnedUnder() []*commonv1.RootEpoch {
+	if x != nil {
+		return x.SpawnedUnder
 	}
 	return nil
 }
@@ -1293,9 +1311,10 @@ const file_rootfence_v1_oversight_proto_rawDesc = "" +
 	"\bincident\x18\x01 \x01(\v2\x16.rootfence.v1.IncidentR\bincident\x12:\n" +
 	"\vrevocations\x18\x02 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"+\n" +
 	"\x11GetBundleResponse\x12\x16\n" +
-	"\x06bundle\x18\x01 \x01(\fR\x06bundle\"E\n" +
+	"\x06bundle\x18\x01 \x01(\fR\x06bundle\"_\n" +
 	"\x14GetStopReportRequest\x12-\n" +
-	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\"\xf9\x01\n" +
+	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\x12\x18\n" +
+	"\acarrier\x18\x02 \x01(\tR\acarrier\"\xb7\x02\n" +
 	"\n" +
 	"StopReport\x12:\n" +
 	"\vrevocations\x18\x01 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\x123\n" +
@@ -1303,7 +1322,8 @@ const file_rootfence_v1_oversight_proto_rawDesc = "" +
 	"\apartial\x18\x03 \x01(\bR\apartial\x12\x18\n" +
 	"\asummary\x18\x04 \x01(\tR\asummary\x12\x1a\n" +
 	"\bfindings\x18\x05 \x03(\tR\bfindings\x12*\n" +
-	"\x04next\x18\x06 \x03(\v2\x16.rootfence.v1.NextStepR\x04next\"\xe5\x01\n" +
+	"\x04next\x18\x06 \x03(\v2\x16.rootfence.v1.NextStepR\x04next\x12<\n" +
+	"\rspawned_under\x18\a \x03(\v2\x17.rootfence.v1.RootEpochR\fspawnedUnder\"\xe5\x01\n" +
 	"\rSharedCarrier\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x124\n" +
@@ -1380,16 +1400,17 @@ var file_rootfence_v1_oversight_proto_depIdxs = []int32{
 	18, // 8: rootfence.v1.StopReport.revocations:type_name -> rootfence.v1.Revocation
 	12, // 9: rootfence.v1.StopReport.shared:type_name -> rootfence.v1.SharedCarrier
 	14, // 10: rootfence.v1.StopReport.next:type_name -> rootfence.v1.NextStep
-	19, // 11: rootfence.v1.SharedCarrier.listed_by:type_name -> rootfence.v1.RootEpoch
-	13, // 12: rootfence.v1.SharedCarrier.holders:type_name -> rootfence.v1.Holder
-	13, // 13: rootfence.v1.SharedCarrier.keeper:type_name -> rootfence.v1.Holder
-	20, // 14: rootfence.v1.Holder.waiting_on:type_name -> rootfence.v1.Wait
-	17, // 15: rootfence.v1.ParseLabelsResponse.labels:type_name -> rootfence.v1.ParseLabelsResponse.LabelsEntry
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	19, // 11: rootfence.v1.StopReport.spawned_under:type_name -> rootfence.v1.RootEpoch
+	19, // 12: rootfence.v1.SharedCarrier.listed_by:type_name -> rootfence.v1.RootEpoch
+	13, // 13: rootfence.v1.SharedCarrier.holders:type_name -> rootfence.v1.Holder
+	13, // 14: rootfence.v1.SharedCarrier.keeper:type_name -> rootfence.v1.Holder
+	20, // 15: rootfence.v1.Holder.waiting_on:type_name -> rootfence.v1.Wait
+	17, // 16: rootfence.v1.ParseLabelsResponse.labels:type_name -> rootfence.v1.ParseLabelsResponse.LabelsEntry
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_oversight_proto_init() }

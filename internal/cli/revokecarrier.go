@@ -53,7 +53,7 @@ func (r *revokeCommand) runForCarrier(command *cobra.Command, ids []string) erro
 	unsaved := plan.Answered(states)
 	progress := newProgress(command.ErrOrStderr())
 	failure := r.drive(ctx, c, plan, progress)
-	report := r.cluster.report(ctx, plan.Epochs)
+	report := r.cluster.reportOf(incident.ReportOnCarrier(ctx, c, plan.Epochs, r.carrier))
 	report.Certificates, report.shown = r.folder.Saved(plan.Epochs), progress.shownOn(command.OutOrStdout())
 	report.dir, report.reason = r.folder.Dir, revocation.Reason(r.reason)
 	if open := report.Pending + report.Forced; open > 0 && (failure == nil || errors.Is(failure, errInterrupted)) {

@@ -102,7 +102,8 @@ func (a ancestry) tracer(wanted func(ident.Carrier) bool) func(ident.Carrier) ki
 }
 
 // family returns the carrier, and all that descends from it in the manifest, however they came there.
-func (a ancestry) family(named ident.Carrier) *pb.CarrierSet {
+// known has carriers that another root has found to descend from it.
+func (a ancestry) family(named ident.Carrier, known *pb.CarrierSet) *pb.CarrierSet {
 	var listed []ident.Carrier
 	for ordinal := range manifest.Numbered(a.born.Data(), a.record.Sealed) {
 		listed = append(listed, ident.Carrier{Birth: a.root, Ordinal: ordinal})
@@ -110,8 +111,19 @@ func (a ancestry) family(named ident.Carrier) *pb.CarrierSet {
 	for _, adoption := range a.record.Adopted {
 		listed = append(listed, ident.CarrierFromKey(adoption.Carrier))
 	}
-	trace := a.tracer(func(c ident.Carrier) bool { return c == named })
+	trace := a.tracer(func(c ident.Carrier) bool { return c == named || known.Has(c) })
 	return pb.SetOf(slices.DeleteFunc(listed, func(c ident.Carrier) bool { return trace(c) != descends })...)
+}
+
+// familyForHolders returns what the carrier's birth root must tell its holders at a stop, or nil. That mends the lines
+// which rebinds from before version 7 left broken, as far as they run through the birth root's manifest.
+func (m *machine) familyForHolders(named ident.Carrier) *pb.CarrierSet {
+	birth := m.peek(named.Birth)
+	if m.version < topology.SeventhVersion || birth.Version >= uint32(topology.SeventhVersion) ||
+		len(holdingOf(birth, named.Ordinal).GetHolders()) == 0 {
+		return nil
+	}
+	return m.ancestryOf(named.Birth).family(named, nil)
 }
 
 // mayHaveSpared reports an adopted carrier that no stop has taken, although it descends from the named carrier or

@@ -39,7 +39,7 @@ func TestAStopTakesAMovedFamilyOrSaysThatItMayHaveSparedSome(t *testing.T) {
 		child, grandchild bool
 	}{
 		"all is new":             {seven, seven, true, true},
-		"the rebinds are older":  {six, seven, true, false},
+		"the rebinds are older":  {six, seven, true, true},
 		"the stop is older, too": {six, six, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -161,11 +161,7 @@ func (m *machine) checkFit(root ident.Root, record *pb.RootRecord, a *pb.Adoptio
 			"root %q does not cover the service %q of carrier %s; rebind to a root that does",
 			root.Name(), lacking, ident.CarrierFromKey(a.Carrier))
 	}
-	limit := m.manifestLimit
-	if follows(tie) {
-		limit *= roomForFollowers
-	}
-	return m.roomWithin(limit, 1, manifest.AdoptionWeight(a), root, record)
+	return m.roomWithin(m.limitFor(follows(tie)), 1, manifest.AdoptionWeight(a), root, record)
 }
 
 // mayHold checks that a root can be added to a carrier, or has been. A refusal is for good,

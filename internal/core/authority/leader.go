@@ -58,7 +58,9 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 	r.batcher = newBatcher(leader, func(root ident.Root) { r.revoker.begin(root, false) })
 	r.clock = &shardClock{leader: leader, zero: leader.Now() - time.Duration(m.loggedClockMs())*time.Millisecond}
 	r.archivist = m.mover.Lead(m.config.Archive, m.group, leader, archivingLeader{r})
-	r.stopOrders = &stopOrders{loop: r.loop, records: m, passing: map[ident.Carrier]bool{}}
+	r.stopOrders = &stopOrders{
+		loop: r.loop, records: m, familyFor: m.familyForHolders, passing: map[ident.Carrier]bool{},
+	}
 	r.stopTurns = stopTurns{window: window{limit: maxStopsWeight}, waiting: map[ident.Root][]windowed{}}
 	r.viewHolds.beginWait()
 	r.wireLiveJobs()

@@ -19,14 +19,18 @@ const (
 	hasEnded
 	// onlySuspended is said of a root. For a release it is as good as stillHeld.
 	onlySuspended
+	// beingStopped is said of a carrier that a stop has named. It has not ended, and gets no other root.
+	beingStopped
 )
 
-func livenessOf(ended, suspended bool) liveness {
+func livenessOf(ended, suspended, stopping bool) liveness {
 	switch {
 	case ended:
 		return hasEnded
 	case suspended:
 		return onlySuspended
+	case stopping:
+		return beingStopped
 	}
 	return stillHeld
 }
@@ -46,6 +50,10 @@ func (m *machine) carrierEnded(carrier ident.Carrier) bool {
 
 func (m *machine) isSuspendedRoot(carrier ident.Carrier) bool {
 	return carrier.Ordinal == 0 && isSuspended(m.peek(carrier.Birth))
+}
+
+func (m *machine) hasStopOrder(carrier ident.Carrier) bool {
+	return m.knows(carrier) && holdingOf(m.peek(carrier.Birth), carrier.Ordinal).GetStopOrder() != nil
 }
 
 // liveRoots is what other shards have said of their roots: which were live, and which carriers those had stopped.
@@ -84,6 +92,9 @@ func (m *machine) getEnded(request *pb.GetEnded) *pb.Ended {
 		if m.isSuspendedRoot(carrier) {
 			out.Suspended = append(out.Suspended, uint32(i))
 		}
+		if m.hasStopOrder(carrier) {
+			out.Stopping = append(out.Stopping, uint32(i))
+		}
 	}
 	return out
 }
@@ -98,6 +109,7 @@ type stateQuestion struct {
 type livenessState interface {
 	carrierEnded(carrier ident.Carrier) bool
 	isSuspendedRoot(carrier ident.Carrier) bool
+	hasStopOrder(carrier ident.Carrier) bool
 	appendStopped(stopped []*pb.Subset, asked ident.Carrier) []*pb.Subset
 	holding(carrier ident.Carrier) *pb.Holding
 }
@@ -121,7 +133,7 @@ func (r *asker) askStates(carriers []ident.Carrier, done func(states []liveness,
 	var stopped []*pb.Subset
 	for i, carrier := range carriers {
 		if r.group.Owns(carrier.Home()) {
-			states[i] = livenessOf(r.carrierEnded(carrier), r.isSuspendedRoot(carrier))
+			states[i] = livenessOf(r.carrierEnded(carrier), r.isSuspendedRoot(carrier), r.hasStopOrder(carrier))
 			stopped = r.appendStopped(stopped, carrier)
 			continue
 		}
@@ -164,7 +176,8 @@ func (r *asker) ask(shard topology.GroupID, all []stateQuestion) {
 			for i, q := range questions {
 				if i < len(answer.GetEnded()) {
 					_, suspended := slices.BinarySearch(answer.Suspended, uint32(i))
-					q.answered(livenessOf(answer.Ended[i], suspended), answer.Stopped)
+					_, stopping := slices.BinarySearch(answer.Stopping, uint32(i))
+					q.answered(livenessOf(answer.Ended[i], suspended, stopping), answer.Stopped)
 				} else {
 					q.answered(notKnown, nil)
 				}

@@ -50,6 +50,7 @@ type rebindState interface {
 	adoptedPartitions(a *pb.Adoption) []uint32
 	carrierEnded(carrier ident.Carrier) bool
 	hasRootHere(carrier ident.Carrier, root []byte) bool
+	staysBehind(step ident.Carrier, root []byte) bool
 	checkNotAlone(carrier ident.Carrier, request *pb.Rebind) error
 	familyOf(parent ident.Carrier, root []byte) (family *pb.Rebind, elsewhere []*pb.Adoption)
 	stepsLacking(parent ident.Carrier, root []byte) (atHome, ended [][]byte, elsewhere []*pb.Child)

@@ -16,6 +16,13 @@ import (
 // often rebound because its root is full, and must still get steps.
 const roomForFollowers = 2
 
+func (m *machine) limitFor(followers bool) int {
+	if followers {
+		return roomForFollowers * m.manifestLimit
+	}
+	return m.manifestLimit
+}
+
 // roomFor checks that a manifest can take n more carriers of that weight in all.
 func (m *machine) roomFor(n, weight int, root ident.Root, record *pb.RootRecord) error {
 	return m.roomWithin(m.manifestLimit, n, weight, root, record)

@@ -56,6 +56,11 @@ func (m *machine) hasRootHere(carrier ident.Carrier, root []byte) bool {
 	return m.group.Owns(carrier.Home()) && m.knows(carrier) && m.hasRoot(carrier, root)
 }
 
+// staysBehind reports that a step whose home is here lacks the root, and will never get it since a stop has named it.
+func (m *machine) staysBehind(step ident.Carrier, root []byte) bool {
+	return m.hasStopOrder(step) && m.isLiveStep(step) && !m.hasRoot(step, root)
+}
+
 // checkStepsParent keeps the rule of steps to one level, under a carrier that can be rebound.
 func (r *spawner) checkStepsParent(parent ident.Carrier) error {
 	switch {
@@ -89,7 +94,7 @@ func (m *machine) stepsLacking(parent ident.Carrier, root []byte) (atHome, ended
 		step := ident.Carrier{Birth: parent.Birth, Ordinal: ordinal}
 		// A handover may have given it the root behind its fence, and that grant must be waited for too.
 		mayBeLate := isCutFor(birth, step) && holdingOf(birth, ordinal).GetAnchor() != pb.Anchor_ANCHOR_UNSPECIFIED
-		if !m.carrierEnded(step) && (mayBeLate || !m.hasRoot(step, root)) {
+		if !m.carrierEnded(step) && !m.staysBehind(step, root) && (mayBeLate || !m.hasRoot(step, root)) {
 			atHome = append(atHome, step.Key())
 		} else if !m.hasRoot(step, root) {
 			ended = append(ended, step.Key())
@@ -117,7 +122,7 @@ func (r *rebinder) rebindWithSteps(request *pb.Rebind, leftBehind *[][]byte, rep
 		return
 	}
 	if request.Tie != pb.Tie_TIE_UNSPECIFIED {
-		r.startRebind(request, nil, reply)
+		r.rebindFollowers(request, leftBehind, reply)
 		return
 	}
 	errs := make([]error, len(request.Carriers))
@@ -138,7 +143,11 @@ func (r *rebinder) rebindWithSteps(request *pb.Rebind, leftBehind *[][]byte, rep
 	var places []int
 	for i, key := range request.Carriers {
 		if family, elsewhere := r.familyOf(ident.CarrierFromKey(key), request.To); family != nil {
-			start(family, elsewhere, i)
+			asked := all.add()
+			r.dropStopped(elsewhere, func(others []*pb.Adoption) {
+				start(family, others, i)
+				asked()
+			})
 		} else {
 			others.Carriers, places = append(others.Carriers, key), append(places, i)
 		}
@@ -147,6 +156,47 @@ func (r *rebinder) rebindWithSteps(request *pb.Rebind, leftBehind *[][]byte, rep
 		start(&others, nil, places...)
 	}
 	all.then(func() { reply(errs) })
+}
+
+// rebindFollowers rebinds steps to a root of their parent. A step that stays behind gets no error, and is not adopted.
+func (r *rebinder) rebindFollowers(request *pb.Rebind, leftBehind *[][]byte, reply func(errs []error)) {
+	following := &pb.Rebind{To: request.To, Actor: request.Actor, Rights: request.Rights, Tie: request.Tie}
+	var places []int
+	for i, key := range request.Carriers {
+		if !r.staysBehind(ident.CarrierFromKey(key), request.To) {
+			following.Carriers, places = append(following.Carriers, key), append(places, i)
+		}
+	}
+	r.startRebind(following, nil, func(results []error) {
+		errs := make([]error, len(request.Carriers))
+		for n, i := range places {
+			errs[i] = results[n]
+		}
+		for i, key := range request.Carriers {
+			if errs[i] == nil && !r.hasRootHere(ident.CarrierFromKey(key), request.To) {
+				*leftBehind = append(*leftBehind, key)
+			}
+		}
+		reply(errs)
+	})
+}
+
+// dropStopped leaves out the steps that a stop has named. They stay behind, and a root that listed them would wait
+// for their calls at its revoke. A step whose home does not answer is kept.
+func (r *rebinder) dropStopped(steps []*pb.Adoption, done func(others []*pb.Adoption)) {
+	carriers := make([]ident.Carrier, len(steps))
+	for i, step := range steps {
+		carriers[i] = ident.CarrierFromKey(step.Carrier)
+	}
+	r.askStates(carriers, func(states []liveness, _ []*pb.Subset) {
+		var others []*pb.Adoption
+		for i, step := range steps {
+			if states[i] != beingStopped {
+				others = append(others, step)
+			}
+		}
+		done(others)
+	})
 }
 
 // familyOf returns nil unless the carrier is to be adopted with steps. If there are more of them than fit in one
@@ -228,9 +278,10 @@ func (r *rebinder) bringSteps(parent ident.Carrier, root []byte, failure *error,
 	for _, child := range elsewhere {
 		steps = append(steps, child.Carrier)
 	}
-	r.sendSteps(steps, root, pb.Tie_TIE_NEWER_ROOT, all, func(step []byte, err error) {
+	stayed := func(steps ...[]byte) { *leftBehind = append(*leftBehind, steps...) }
+	r.sendSteps(steps, root, pb.Tie_TIE_NEWER_ROOT, all, stayed, func(step []byte, err error) {
 		if errors.Is(err, reason.Revoked) {
-			*leftBehind = append(*leftBehind, step)
+			stayed(step)
 		} else {
 			*failure = reason.InProgress.Errorf("carrier %s is rebound, but its step %s is not yet: %s",
 				parent, ident.CarrierFromKey(step), reason.ToProto(err).Message)
@@ -238,8 +289,10 @@ func (r *rebinder) bringSteps(parent ident.Carrier, root []byte, failure *error,
 	})
 }
 
-// sendSteps asks the steps' home shards to rebind them.
-func (r *loop) sendSteps(steps [][]byte, root []byte, tie pb.Tie, all *waitGroup, failed func([]byte, error)) {
+// sendSteps asks the steps' home shards to rebind them. stayed gets the steps that a stop keeps from following.
+func (r *loop) sendSteps(
+	steps [][]byte, root []byte, tie pb.Tie, all *waitGroup, stayed func(...[]byte), failed func([]byte, error),
+) {
 	var homes perShard[[][]byte]
 	for _, key := range steps {
 		queue := homes.of(r.leader.Map(), ident.CarrierFromKey(key).Home())
@@ -260,6 +313,9 @@ func (r *loop) sendSteps(steps [][]byte, root []byte, tie pb.Tie, all *waitGroup
 							failed(key, err)
 						}
 					}
+					if callErr == nil {
+						stayed(reply.Results[0].StepsLeftBehind...)
+					}
 					ended()
 				})
 		}
@@ -279,6 +335,7 @@ func rootsOf(parent ident.Carrier, birth *pb.RootRecord) [][]byte {
 func (r *loop) sendToRoots(
 	steps, roots [][]byte, has func(ident.Carrier, []byte) bool, all *waitGroup, failed func([]byte, error),
 ) {
+	stayed := func(...[]byte) {} // Neither a spawn nor a handover waits for a step that is being stopped.
 	for place, root := range roots {
 		var older, newer [][]byte
 		for _, key := range steps {
@@ -292,8 +349,8 @@ func (r *loop) sendToRoots(
 				newer = append(newer, key)
 			}
 		}
-		r.sendSteps(older, root, pb.Tie_TIE_OLDER_ROOT, all, failed)
-		r.sendSteps(newer, root, pb.Tie_TIE_NEWER_ROOT, all, failed)
+		r.sendSteps(older, root, pb.Tie_TIE_OLDER_ROOT, all, stayed, failed)
+		r.sendSteps(newer, root, pb.Tie_TIE_NEWER_ROOT, all, stayed, failed)
 	}
 }
 

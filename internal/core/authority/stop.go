@@ -117,6 +117,11 @@ func (m *machine) otherRoots(root ident.Root, carrier ident.Carrier) [][]byte {
 	}
 	h := m.holding(carrier)
 	roots := slices.Concat(h.GetReboundTo(), h.GetHolders())
+	for _, rebind := range m.peek(root).LaterRebinds {
+		if rebind.Carriers.Has(carrier) && !names(roots, rebind.Root) {
+			roots = append(roots, rebind.Root)
+		}
+	}
 	slices.SortFunc(roots, bytes.Compare)
 	return slices.DeleteFunc(roots, func(other []byte) bool { return viewRoot(other) == root })
 }
@@ -128,6 +133,11 @@ func (m *machine) needsStopOrder(root ident.Root, carrier ident.Carrier) bool {
 	}
 	h := m.holding(carrier)
 	return (len(h.GetHolders()) > 0 || h.GetAnchor() == pb.Anchor_ANCHOR_HOLDS) && h.StopOrder == nil
+}
+
+// isLateStop reports that the root's finish or expiry stands for the carrier's stop, and is in no incident yet.
+func (m *machine) isLateStop(root ident.Root, carrier ident.Carrier) bool {
+	return m.version >= topology.SeventhVersion && m.isUnattended(m.peek(root)) && m.answerToStop(root, carrier) == root
 }
 
 // checkStop refuses what a dry run must refuse too.
@@ -162,7 +172,7 @@ func (m *machine) planStop(s *pb.StopCarrier) (_ result, writes bool) {
 	case isNew && root == carrier.Birth && proto.Size(&pb.RootRecord{Stops: m.peek(root).Stops}) > maxStopsBytes:
 		return result{refusal: reason.TooLarge.Errorf("%s has no room for more stops; revoke the root", root)}, false
 	default:
-		return result{}, isNew || m.needsStopOrder(root, carrier)
+		return result{}, isNew || m.needsStopOrder(root, carrier) || m.isLateStop(root, carrier)
 	}
 }
 
@@ -177,18 +187,23 @@ func (m *machine) stop(s *pb.StopCarrier, entry replica.Entry, timeMs int64) res
 			m.ordered.Put(string(s.Carrier), member)
 		}
 	}
+	if m.isLateStop(root, carrier) {
+		m.noteLateRevoke(root, m.root(root), &pb.Cut{Actor: s.Order.Actor, Reason: s.Order.Reason}, timeMs)
+	}
 	if m.answerToStop(root, carrier) != "" {
 		return result{}
 	}
 	id := m.drawStopID("stop-", root, carrier, timeMs)
 	m.note(timeMs, s.Order.Actor, "stop", carrier.String(), fmt.Sprintf("under %s, as %s", root, id))
-	return m.addStop(id, m.namedStop(root, carrier), m.ancestryOf(root).family(carrier), s.Order, entry, timeMs)
+	family := m.ancestryOf(root).family(carrier, s.Family)
+	return m.addStop(id, m.namedStop(root, carrier), family, s.Order, entry, timeMs)
 }
 
 func (m *machine) namedStop(root ident.Root, carrier ident.Carrier) *pb.StopRecord {
 	of := &pb.StopRecord{Root: []byte(root), Carrier: carrier.Key(), Name: m.carrierName(carrier, root, m.peek(root))}
-	if others := m.otherRoots(root, carrier); len(others) > 0 && m.version >= topology.SeventhVersion {
-		of.Others = &pb.OtherRoots{Roots: others}
+	// An anchored step is shared even if it has no other root, and a restore must know that it had none.
+	if root == carrier.Birth && m.holding(carrier).GetGrants() > 0 && m.version >= topology.SeventhVersion {
+		of.Others = &pb.OtherRoots{Roots: m.otherRoots(root, carrier)}
 	}
 	return of
 }
@@ -300,12 +315,12 @@ func (r *role) decideStop(s *pb.StopCarrier, reply replica.Answer[*pb.StopState]
 		}
 		state := &pb.StopState{OtherRoots: r.otherRoots(root, carrier)}
 		if root == carrier.Birth {
-			state.Abandoned = r.holding(carrier).GetAbandoned()
+			state.Abandoned, state.Family = r.holding(carrier).GetAbandoned(), r.familyForHolders(carrier)
 			r.stopOrders.passOn(carrier)
 		}
 		answer := r.answerToStop(root, carrier)
 		if answer == "" { // It is a dry run.
-			stop, born := r.draftStop(r.namedStop(root, carrier), r.ancestryOf(root).family(carrier))
+			stop, born := r.draftStop(r.namedStop(root, carrier), r.ancestryOf(root).family(carrier, s.Family))
 			state.Revocation = &apiv1.Revocation{
 				State: "live", Stop: describeStop(stop.Stop), Observed: r.observed.during(stop),
 				Carriers: uint32(len(born) + len(stop.Adopted)), Shared: uint32(len(stop.Adopted)),
@@ -323,7 +338,11 @@ func (r *role) decideStop(s *pb.StopCarrier, reply replica.Answer[*pb.StopState]
 		})
 	}
 	decide(r.loop, func() (result, bool) { return r.planStop(s) }, done, func() {
-		if err := r.checkVersion(topology.SixthVersion); err != nil {
+		needed := topology.SixthVersion
+		if s.Family != nil {
+			needed = topology.SeventhVersion
+		}
+		if err := r.checkVersion(needed); err != nil {
 			done(result{refusal: err})
 		} else if root == carrier.Birth && !r.takeRoomForStop(carrier) {
 			done(result{refusal: reason.Overloaded.Errorf("a disk or the memory of the authority is nearly full, " +
@@ -343,7 +362,7 @@ func (r *role) takeRoomForStop(carrier ident.Carrier) bool {
 	}
 	weight := cutBytes + limits.Reason
 	if r.answerToStop(root, carrier) == "" {
-		stop, born := r.draftStop(r.namedStop(root, carrier), r.ancestryOf(root).family(carrier))
+		stop, born := r.draftStop(r.namedStop(root, carrier), r.ancestryOf(root).family(carrier, nil))
 		weight += proto.Size(stop) + len(stop.Services)*leafBytes
 		for _, e := range born {
 			weight += e.Weight(root)

@@ -2,6 +2,7 @@ package shardarchive
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"strings"
 
@@ -52,7 +53,7 @@ func (m *Mover) tombstoneOf(record *pb.RootRecord) *pb.RootRecord {
 	t := &pb.RootRecord{
 		Cut: &pb.CutRecord{}, Final: true, Forced: record.Forced, Carriers: record.Carriers,
 		Archive: record.Archive, Residence: pb.Residence_RESIDENCE_ARCHIVED,
-		Observed: record.Observed, Loss: record.Loss,
+		Observed: record.Observed, Loss: record.Loss, LaterRebinds: record.LaterRebinds,
 	}
 	if m.shard.Version() >= topology.FifthVersion {
 		t.Issuer, t.Unattended, t.Version = record.Issuer, record.Unattended, uint32(topology.FifthVersion)
@@ -76,12 +77,34 @@ func (m *Mover) tombstoneOf(record *pb.RootRecord) *pb.RootRecord {
 	return t
 }
 
+// laterRebinds returns the roots that the archive's copy may lack, since a carrier that another root holds can be
+// rebound again after its birth root was copied. A carrier that is still held has its mark in the tombstone instead.
+func laterRebinds(root ident.Root, record *pb.RootRecord) (rebinds []*pb.Subset) {
+	rebound := map[string][]ident.Carrier{}
+	for _, h := range record.Holdings {
+		if h.Grants < 2 || len(h.Holders) > 0 {
+			continue
+		}
+		for _, to := range h.ReboundTo {
+			rebound[string(to)] = append(rebound[string(to)], ident.Carrier{Birth: root, Ordinal: h.Ordinal})
+		}
+	}
+	for _, to := range slices.Sorted(maps.Keys(rebound)) {
+		rebinds = append(rebinds, &pb.Subset{Root: []byte(to), Carriers: pb.SetOf(rebound[to]...)})
+	}
+	return rebinds
+}
+
 // NoteRecord says what a restore needs of a record, but for its adoptions.
 func (m *Mover) NoteRecord(root ident.Root, record *pb.RootRecord) {
 	switch stream := m.Stream; {
 	case !stream.Started():
 	case record.Archive != nil:
-		stream.NoteMessage(NoteCopied, string(root), m.tombstoneOf(record))
+		note := m.tombstoneOf(record)
+		if !record.HasLeft() && m.shard.Version() >= topology.SeventhVersion {
+			note.LaterRebinds = laterRebinds(root, record)
+		}
+		stream.NoteMessage(NoteCopied, string(root), note)
 	default:
 		note := &pb.RootRecord{
 			Services: record.Services, Labels: record.Labels, Issuer: record.Issuer, OtherIssuers: record.OtherIssuers,

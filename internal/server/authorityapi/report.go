@@ -34,12 +34,26 @@ func (a *Server) GetStopReport(ctx context.Context, r *apiv1.GetStopReportReques
 	if len(r.Roots) == 0 {
 		return nil, reason.Invalid.Errorf("roots is empty; name the epochs to report on")
 	}
-	return a.StopReport(ctx, distinct(rootsOf(r.Roots)), 0)
+	if r.Carrier == "" {
+		return a.StopReport(ctx, distinct(rootsOf(r.Roots)), 0)
+	}
+	named, err := ident.ParseCarrier(r.Carrier)
+	if err != nil {
+		return nil, reason.Invalid.Errorf("carrier is not a carrier's id; send the one that RevokeCarrier was given")
+	}
+	return a.reportOn(ctx, distinct(rootsOf(r.Roots)), &named, 0)
 }
 
 // StopReport is GetStopReport for the node's own use, which needs no key.
 // It first gives revokes that long to be acknowledged, since only then are their survivors known.
 func (a *Server) StopReport(ctx context.Context, roots []ident.Root, wait time.Duration) (*apiv1.StopReport, error) {
+	return a.reportOn(ctx, roots, nil, wait)
+}
+
+// reportOn takes the carrier whose stop the roots stand for, or nil.
+func (a *Server) reportOn(
+	ctx context.Context, roots []ident.Root, named *ident.Carrier, wait time.Duration,
+) (*apiv1.StopReport, error) {
 	until := time.Now().Add(wait)
 	states, err := a.look(ctx, roots)
 	if err == nil && wait > 0 {
@@ -55,10 +69,18 @@ func (a *Server) StopReport(ctx context.Context, roots []ident.Root, wait time.D
 		return nil, err
 	}
 	a.completeIfIdle(ctx, states)
-	report := stopreport.Report{Epochs: a.explainWaits(ctx, states...)}
-	report.Shared, report.Whole = a.findShared(ctx, states)
+	report := stopreport.Report{Epochs: a.explainWaits(ctx, states...), OfCarrier: named != nil}
+	var beyond beyondStop
+	report.Shared, report.Whole = a.findShared(ctx, states, &beyond)
+	if named != nil {
+		a.lookBeyondRevokes(ctx, states, *named, &beyond)
+	}
+	report.Whole = report.Whole && !beyond.unknown && len(beyond.roots) == 0
+	for _, root := range slices.Compact(slices.Sorted(slices.Values(beyond.roots))) {
+		report.SpawnedUnder = append(report.SpawnedUnder, epochOf(root))
+	}
 	return &apiv1.StopReport{
-		Revocations: report.Epochs, Shared: report.Shared, Partial: !report.Whole,
+		Revocations: report.Epochs, Shared: report.Shared, Partial: !report.Whole, SpawnedUnder: report.SpawnedUnder,
 		Summary: report.Summary(), Findings: report.Findings(), Next: report.NextSteps(""),
 	}, nil
 }
@@ -91,19 +113,15 @@ func (a *Server) askSuspended(ctx context.Context, states []*apiv1.Revocation) e
 }
 
 // findShared returns the carriers that the epochs share, each with its holders, and whether that is all of them.
-func (a *Server) findShared(ctx context.Context, states []*apiv1.Revocation) (all []*apiv1.SharedCarrier, whole bool) {
+func (a *Server) findShared(
+	ctx context.Context, states []*apiv1.Revocation, beyond *beyondStop,
+) (all []*apiv1.SharedCarrier, whole bool) {
 	ctx, cancel := context.WithTimeout(ctx, sharedTimeout)
 	defer cancel()
 	sharers := rootsOf(slices.DeleteFunc(slices.Clone(states), func(s *apiv1.Revocation) bool {
 		return !stopreport.MayGoOn(s)
 	}))
-	lists := map[ident.Root]*pb.SharedList{}
-	a.listShared(ctx, sharers, lists)
-	for _, root := range sharers {
-		if brief := lists[root]; brief.GetArchived() {
-			lists[root] = cmp.Or(a.sharedOfArchived(ctx, root, brief), brief)
-		}
-	}
+	lists := a.wholeLists(ctx, sharers)
 	found, whole := map[ident.Carrier]*apiv1.SharedCarrier{}, true
 	var births []ident.Root
 	for _, root := range sharers {
@@ -134,7 +152,8 @@ func (a *Server) findShared(ctx context.Context, states []*apiv1.Revocation) (al
 		shared.Keeper = keeperAmong(shared.Holders)
 		shared.Abandoned = slices.Contains(birth.GetAbandoned(), carrier.Ordinal)
 	}
-	return all, whole && knowsEveryDescendant(states, lists)
+	beyond.addStops(states, lists)
+	return all, whole
 }
 
 // listing is one carrier under one root.
@@ -153,29 +172,6 @@ func entriesIn(lists map[ident.Root]*pb.SharedList) map[listing]*pb.SharedEntry 
 	return entries
 }
 
-// knowsEveryDescendant is false if a member of a stop may have had children under a root which has no stop of the
-// same carrier among the states. No list has those children.
-func knowsEveryDescendant(states []*apiv1.Revocation, lists map[ident.Root]*pb.SharedList) bool {
-	stops, entries := map[listing]ident.Root{}, entriesIn(lists)
-	for _, state := range states {
-		if named, err := ident.ParseCarrier(state.GetStop().GetCarrier()); err == nil {
-			under := ident.NewRoot(state.Stop.Root, state.Stop.Epoch)
-			stops[listing{under, named}] = ident.NewRoot(state.Root, state.Epoch)
-		}
-	}
-	for named, id := range stops {
-		isUnstopped := func(root []byte) bool { return stops[listing{ident.Root(root), named.carrier}] == "" }
-		for _, member := range lists[id].GetCarriers() {
-			carrier := ident.CarrierFromKey(member.Carrier)
-			home := entries[listing{carrier.Birth, carrier}]
-			if carrier != named.carrier && (home == nil || slices.ContainsFunc(home.SpawnedUnder, isUnstopped)) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
 // keeperAmong returns the holder under which a carrier can do the most, or nil if all are revoked.
 func keeperAmong(holders []*apiv1.Holder) *apiv1.Holder {
 	for _, state := range []string{stateLive, stopreport.UnknownHolder, "suspended"} {
@@ -186,6 +182,18 @@ func keeperAmong(holders []*apiv1.Holder) *apiv1.Holder {
 		}
 	}
 	return nil
+}
+
+// wholeLists is listShared, with the lists of archived epochs read from the archive.
+func (a *Server) wholeLists(ctx context.Context, roots []ident.Root) map[ident.Root]*pb.SharedList {
+	lists := map[ident.Root]*pb.SharedList{}
+	a.listShared(ctx, roots, lists)
+	for _, root := range roots {
+		if brief := lists[root]; brief.GetArchived() {
+			lists[root] = cmp.Or(a.sharedOfArchived(ctx, root, brief), brief)
+		}
+	}
+	return lists
 }
 
 // sharedOfArchived reads the list from the archive, or returns nil.

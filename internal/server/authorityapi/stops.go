@@ -49,6 +49,7 @@ func (a *Server) RevokeCarrier(ctx context.Context, r *apiv1.RevokeCarrierReques
 	if err != nil {
 		return nil, err
 	}
+	request.Family = home.Family
 	states, err := a.stopElsewhere(home, request, until)
 	if err != nil || r.DryRun {
 		return &apiv1.RevokeResponse{Revocations: states}, err

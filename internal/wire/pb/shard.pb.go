@@ -1092,7 +1092,9 @@ type Ended struct {
 	// The places of the roots among them that are suspended, ascending.
 	Suspended []uint32 `protobuf:"varint,100,rep,packed,name=suspended,proto3" json:"suspended,omitempty"`
 	// For each of the roots among them that has stopped adopted carriers, those carriers.
-	Stopped       []*Subset `protobuf:"bytes,400,rep,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped []*Subset `protobuf:"bytes,400,rep,name=stopped,proto3" json:"stopped,omitempty"`
+	// The places of the carriers that a stop has named, and that get no other root, ascending.
+	Stopping      []uint32 `protobuf:"varint,401,rep,packed,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1144,6 +1146,13 @@ func (x *Ended) GetSuspended() []uint32 {
 func (x *Ended) GetStopped() []*Subset {
 	if x != nil {
 		return x.Stopped
+	}
+	return nil
+}
+
+func (x *Ended) GetStopping() []uint32 {
+	if x != nil {
+		return x.Stopping
 	}
 	return nil
 }
@@ -2499,11 +2508,12 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\vRevocations\x12:\n" +
 	"\vrevocations\x18\x01 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"&\n" +
 	"\bGetEnded\x12\x1a\n" +
-	"\bcarriers\x18\x01 \x03(\fR\bcarriers\"u\n" +
+	"\bcarriers\x18\x01 \x03(\fR\bcarriers\"\x92\x01\n" +
 	"\x05Ended\x12\x14\n" +
 	"\x05ended\x18\x01 \x03(\bR\x05ended\x12\x1c\n" +
 	"\tsuspended\x18d \x03(\rR\tsuspended\x128\n" +
-	"\astopped\x18\x90\x03 \x03(\v2\x1d.rootfence.internal.v1.SubsetR\astopped\"\x8a\x01\n" +
+	"\astopped\x18\x90\x03 \x03(\v2\x1d.rootfence.internal.v1.SubsetR\astopped\x12\x1b\n" +
+	"\bstopping\x18\x91\x03 \x03(\rR\bstopping\"\x8a\x01\n" +
 	"\x03Pin\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +

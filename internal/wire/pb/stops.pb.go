@@ -523,7 +523,9 @@ type StopCarrier struct {
 	WaitMs  uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	DryRun  bool                   `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// If set, the stop is refused should the carrier have had any other root.
-	AllowedRoots  [][]byte `protobuf:"bytes,6,rep,name=allowed_roots,json=allowedRoots,proto3" json:"allowed_roots,omitempty"`
+	AllowedRoots [][]byte `protobuf:"bytes,6,rep,name=allowed_roots,json=allowedRoots,proto3" json:"allowed_roots,omitempty"`
+	// As in StopState. Since version 7.
+	Family        *CarrierSet `protobuf:"bytes,7,opt,name=family,proto3" json:"family,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +602,13 @@ func (x *StopCarrier) GetAllowedRoots() [][]byte {
 	return nil
 }
 
+func (x *StopCarrier) GetFamily() *CarrierSet {
+	if x != nil {
+		return x.Family
+	}
+	return nil
+}
+
 type StopOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Actor         string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -659,7 +668,10 @@ type StopState struct {
 	// As in OtherRoots. After a stop the list never grows.
 	OtherRoots [][]byte `protobuf:"bytes,2,rep,name=other_roots,json=otherRoots,proto3" json:"other_roots,omitempty"`
 	// From the birth root: a call of the carrier may still land, perhaps under a root that a restore has forgotten.
-	Abandoned     bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// From a birth root that began before version 7: the carrier and its descendants there, which the other roots may
+	// be unable to trace.
+	Family        *CarrierSet `protobuf:"bytes,4,opt,name=family,proto3" json:"family,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,6 +725,13 @@ func (x *StopState) GetAbandoned() bool {
 		return x.Abandoned
 	}
 	return false
+}
+
+func (x *StopState) GetFamily() *CarrierSet {
+	if x != nil {
+		return x.Family
+	}
+	return nil
 }
 
 // To the root's shard, from one who has shown the carrier's token. Reply: OtherRoots.
@@ -850,24 +869,26 @@ const file_rootfence_internal_v1_stops_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12=\n" +
 	"\bcarriers\x18\x02 \x01(\v2!.rootfence.internal.v1.CarrierSetR\bcarriers\x12\x12\n" +
 	"\x04seal\x18\x03 \x01(\bR\x04seal\x129\n" +
-	"\x06others\x18\x04 \x01(\v2!.rootfence.internal.v1.OtherRootsR\x06others\"\xca\x01\n" +
+	"\x06others\x18\x04 \x01(\v2!.rootfence.internal.v1.OtherRootsR\x06others\"\x85\x02\n" +
 	"\vStopCarrier\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
 	"\acarrier\x18\x02 \x01(\fR\acarrier\x126\n" +
 	"\x05order\x18\x03 \x01(\v2 .rootfence.internal.v1.StopOrderR\x05order\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12#\n" +
-	"\rallowed_roots\x18\x06 \x03(\fR\fallowedRoots\"9\n" +
+	"\rallowed_roots\x18\x06 \x03(\fR\fallowedRoots\x129\n" +
+	"\x06family\x18\a \x01(\v2!.rootfence.internal.v1.CarrierSetR\x06family\"9\n" +
 	"\tStopOrder\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x84\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xbf\x01\n" +
 	"\tStopState\x128\n" +
 	"\n" +
 	"revocation\x18\x01 \x01(\v2\x18.rootfence.v1.RevocationR\n" +
 	"revocation\x12\x1f\n" +
 	"\vother_roots\x18\x02 \x03(\fR\n" +
 	"otherRoots\x12\x1c\n" +
-	"\tabandoned\x18\x03 \x01(\bR\tabandoned\"=\n" +
+	"\tabandoned\x18\x03 \x01(\bR\tabandoned\x129\n" +
+	"\x06family\x18\x04 \x01(\v2!.rootfence.internal.v1.CarrierSetR\x06family\"=\n" +
 	"\rFinishCarrier\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
 	"\acarrier\x18\x02 \x01(\fR\acarrier\"\"\n" +
@@ -911,12 +932,14 @@ var file_rootfence_internal_v1_stops_proto_depIdxs = []int32{
 	0,  // 3: rootfence.internal.v1.StopRef.carriers:type_name -> rootfence.internal.v1.CarrierSet
 	12, // 4: rootfence.internal.v1.StopRef.others:type_name -> rootfence.internal.v1.OtherRoots
 	9,  // 5: rootfence.internal.v1.StopCarrier.order:type_name -> rootfence.internal.v1.StopOrder
-	13, // 6: rootfence.internal.v1.StopState.revocation:type_name -> rootfence.v1.Revocation
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	0,  // 6: rootfence.internal.v1.StopCarrier.family:type_name -> rootfence.internal.v1.CarrierSet
+	13, // 7: rootfence.internal.v1.StopState.revocation:type_name -> rootfence.v1.Revocation
+	0,  // 8: rootfence.internal.v1.StopState.family:type_name -> rootfence.internal.v1.CarrierSet
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_stops_proto_init() }

@@ -25,6 +25,10 @@ type Report struct {
 	// Shared has the carriers that those share with others. Whole says that it has all.
 	Shared []*apiv1.SharedCarrier
 	Whole  bool
+	// OfCarrier says that the epochs stand for one carrier's stop, even if they are all revokes of roots.
+	OfCarrier bool
+	// SpawnedUnder has epochs outside a stop under which descendants of its carrier may have had children.
+	SpawnedUnder []*apiv1.RootEpoch
 }
 
 // Counts has each epoch in one of its first six fields.
@@ -150,13 +154,29 @@ func MayGoOn(r *apiv1.Revocation) bool { return revocation.MayShare(r) || stopsA
 // unknown keeps a report that says nothing of a carrier from passing for one that says it has stopped.
 func (report Report) unknown() []string {
 	switch {
-	case report.Whole || !slices.ContainsFunc(report.Epochs, MayGoOn):
+	case report.Whole || !report.OfCarrier && !slices.ContainsFunc(report.Epochs, MayGoOn):
 		return nil
-	case slices.ContainsFunc(report.Epochs, stopsACarrier):
+	case report.OfCarrier || slices.ContainsFunc(report.Epochs, stopsACarrier):
 		return []string{"the cluster did not say where every shared carrier and every descendant is now, so more may " +
-			"act or have a call land; `rootfence root tree` shows the children that were born under another root"}
+			"act or have a call land" + report.whereToLook()}
 	}
 	return []string{"the cluster did not say where every shared carrier is now, so more may act or have a call land"}
+}
+
+// whereToLook names the first roots under which descendants may have been born.
+func (report Report) whereToLook() string {
+	const most = 10
+	var names []string
+	for _, epoch := range report.SpawnedUnder[:min(len(report.SpawnedUnder), most)] {
+		names = append(names, revocation.Name(epoch))
+	}
+	if more := len(report.SpawnedUnder) - most; more > 0 {
+		names = append(names, fmt.Sprintf("and %d more", more))
+	}
+	if len(names) == 0 {
+		return "; stop each descendant that was rebound by its own id"
+	}
+	return "; see `rootfence root tree` for the children that may have been born under " + strings.Join(names, ", ")
 }
 
 // Stages says of each epoch that is still stopping what is already fenced, and what may still land.

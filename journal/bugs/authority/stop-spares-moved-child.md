@@ -19,6 +19,6 @@ While another root is about to stop a child along with its parent, the stop unde
 | store each ancestor once in the root's record, with its parent | Chosen |
 
 **Cost.** The rule and the new fields need cluster version 7. A root remembers up to 50,000 ancestors, and refuses a rebind beyond that.
-Signed stops keep their sets, and an older rebind brought only the parent. Where either may have spared a descendant under a live root, the report says that it cannot tell.
+Signed stops keep their sets, and an older rebind brought only the parent, which [the birth root makes up for in part](upgraded-stop-spares-moved-grandchild.md). Where either may have spared a descendant under a live root, the report says that it cannot tell.
 
 **Tests.** [The case](../../../test/cases/proxy/stop-spares-moved-child.py), `TestStopScripts`, `TestAStopTakesAMovedFamilyOrSaysThatItMayHaveSparedSome`, `TestAChildThatMovedWithItsParentIsSettledByTheStopUnderEachRoot` and `model/stopfamily.pml`.

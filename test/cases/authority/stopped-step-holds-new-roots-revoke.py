@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A workflow is rebound, and its next step has a call open when an operator stops that step. The workflow is then
 rebound to a new root, which is revoked. The step never had that root. --control settles the call first."""
 
