@@ -2,6 +2,7 @@ package client
 
 import (
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -88,6 +89,13 @@ func (p *port) works() bool {
 	}
 	p.connect()
 	return false
+}
+
+// mayBelongToAService reports that the port is a node's, and that the map does not list it. It may then be a
+// service's own port, which takes every call in a frame that names no service for a call of that service.
+func (p *port) mayBelongToAService() bool {
+	r := p.client.routes.Load()
+	return r != nil && p.client.edge.Load() == nil && slices.Contains(r.unlisted, p.node)
 }
 
 // connect returns the link for new calls, which may still be dialing. It returns nil if the client is closed.

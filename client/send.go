@@ -204,6 +204,7 @@ func (l *link) encode() {
 	if !slices.IsSortedFunc(l.batch, byFrame) {
 		slices.SortFunc(l.batch, func(a, b numbered) int { return cmp.Or(byFrame(a, b), cmp.Compare(a.id, b.id)) })
 	}
+	apart := l.port.mayBelongToAService()
 	for rest := l.batch; len(rest) > 0; {
 		first := rest[0]
 		if first.key != l.key {
@@ -221,6 +222,9 @@ func (l *link) encode() {
 		l.frames = framing.Begin(l.frames, first.kind(), 0)
 		for ; len(rest) > 0 && byFrame(first, rest[0]) == 0; rest = rest[1:] {
 			c := rest[0]
+			if apart && c.group.service != service {
+				break
+			}
 			if l.frames = framing.AppendBatched(l.frames, c.op, uint64(c.id), c.body); c.group.service != service {
 				service = "" // The node then finds each call's in its narrowed token, or its permit.
 			}

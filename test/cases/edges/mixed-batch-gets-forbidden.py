@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A Go client that reaches a shared sink only at a URL of cluster.json gets FORBIDDEN for good commits.
 
 It happens to the calls that share a batch with another service's. With --control the services are called in turn.
