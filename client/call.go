@@ -189,8 +189,6 @@ func (c *call) conclude(answer []byte, err error) {
 	case reason.Unavailable, reason.StaleView, reason.OutcomeUnknown:
 		if c.pinned == nil {
 			g.doubt()
-		}
-		if c.pinned == nil && r != reason.StaleView {
 			g.doubtEdge(c, now)
 		}
 	default:

@@ -3,6 +3,7 @@ package edge
 import (
 	"context"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,7 +30,10 @@ func (e *edge) serve(ctx context.Context, p *port.Port) {
 	routes := e.routes(api, port.NewMetrics(counted, prometheus.CollectorFunc(e.collect)))
 	stopped := make(chan time.Time, 1)
 	context.AfterFunc(ctx, func() { stopped <- time.Now() })
-	p.Serve(ctx, e.proxies.Handler(routes), api.GRPC)
+	var dismissing sync.WaitGroup
+	defer dismissing.Wait()
+	dismissing.Go(func() { e.uplink.dismissWhileCutOff(ctx, api.Dismiss) })
+	p.Serve(ctx, e.uplink.closingWhileCutOff(e.proxies.Handler(routes)), api.GRPC)
 	api.Drain(p.Drain - time.Since(<-stopped))
 }
 

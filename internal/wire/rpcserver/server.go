@@ -190,7 +190,12 @@ func (s *Server) sendAway() {
 	s.mu.Lock()
 	s.draining = true
 	s.mu.Unlock()
-	s.eachConn(func(c keptConn) { c.goAway(errStopping) })
+	s.Dismiss(errStopping)
+}
+
+// Dismiss ends each kept connection once its calls are answered. The server goes on taking new connections.
+func (s *Server) Dismiss(why error) {
+	s.eachConn(func(c keptConn) { c.goAway(why) })
 }
 
 // Drain ends the kept connections, which a port does not know of. It returns once their calls are answered,

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Behind the manual's nginx, a Go client never leaves an edge that is cut off from the nodes, though the other is well.
 
 With --control the other edge is cut off instead.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A Go client that has two edges stays at the one whose zone is cut off, because its calls there get STALE_VIEW.
 
 The zone has that edge, one authority node and one sink. The client is idle for the first 13 s of the partition.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A Python client and a TypeScript client each have the one URL of a layer 4 balancer, which gives new connections only
 to ready edges and leaves open ones alone, as a Kubernetes Service does. Their edge is cut off from the nodes.
 --control cuts off the other edge. With --urls the clients have both edges' URLs instead, which works.
