@@ -6,6 +6,7 @@ import (
 	"encoding/pem"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -119,7 +120,15 @@ func (p *Proxies) awaitOffer(service string) (handler http.Handler) {
 
 // ownNames matter on a machine that is named after a service.
 func ownNames(c *config.Edge) []string {
-	block, _ := pem.Decode([]byte(c.Keys.Identity.Certificate))
+	names := namesIn(c.Keys.Identity.Certificate)
+	if public, err := url.Parse(c.PublicURL); err == nil && public.Hostname() != "" {
+		names = append(names, strings.ToLower(public.Hostname()))
+	}
+	return names
+}
+
+func namesIn(certificatePEM string) []string {
+	block, _ := pem.Decode([]byte(certificatePEM))
 	if block == nil {
 		return nil
 	}

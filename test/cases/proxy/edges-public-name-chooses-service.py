@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An edge's publicUrl is https://api.example.com, and an observed service is named api. An operator asks the edge for its
 profiles by that name. --control has the edge at https://fence.example.com. The name is only ever a Host header."""
 
