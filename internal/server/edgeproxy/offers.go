@@ -27,7 +27,7 @@ const mapInterval = 100 * time.Millisecond
 // sinkNode is a node that may offer proxies. It needs the lock.
 type sinkNode struct {
 	stop context.CancelFunc
-	// offers is by service. They stand while the node is silent.
+	// offers is by service. While the node is silent, they count only if no other node has a usable one.
 	offers map[string]*pb.ServiceSettings
 	// heardAt is zero if the last call to the node failed.
 	heardAt time.Time
@@ -107,6 +107,7 @@ func (p *Proxies) attend(ctx context.Context, name string, n *sinkNode) {
 		cancel()
 		if p.noteAnswer(n, err); err != nil {
 			failures++
+			poll.OffersDigest = nil // The offers are weighed again when the node returns.
 			backoff.Wait(ctx, failures)
 			continue
 		}
@@ -123,7 +124,10 @@ func (p *Proxies) attend(ctx context.Context, name string, n *sinkNode) {
 func (p *Proxies) noteAnswer(n *sinkNode, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	n.heardAt = time.Time{}
+	fellSilent := err != nil && !n.heardAt.IsZero()
+	if n.heardAt = (time.Time{}); fellSilent && p.life.Err() == nil {
+		p.adoptOffers()
+	}
 	if why := reason.Of(err); why == reason.Unauthenticated || why == reason.Forbidden {
 		p.refusal.Store(&err)
 	} else if err == nil {
@@ -150,8 +154,9 @@ func (p *Proxies) takeOffers(name string, n *sinkNode, offers []*pb.ServiceSetti
 	p.adoptOffers()
 }
 
-// adoptOffers needs the lock. A proxy stays as it is for as long as any node offers it so.
+// adoptOffers needs the lock. A proxy stays as it is for as long as any of the best offers is the same.
 func (p *Proxies) adoptOffers() {
+	silent := map[*pb.ServiceSettings]bool{}
 	offers := map[string][]*pb.ServiceSettings{}
 	for service := range p.byService.Range {
 		offers[service.(string)] = nil
@@ -159,13 +164,14 @@ func (p *Proxies) adoptOffers() {
 	for _, n := range p.nodes {
 		for service, offer := range n.offers {
 			offers[service] = append(offers[service], offer)
+			silent[offer] = n.heardAt.IsZero()
 		}
 	}
 	for service, all := range offers {
 		// A node's credential file may be in its own directory, which only its own machine has.
-		if usable := slices.DeleteFunc(slices.Clone(all), lacksFile); len(usable) > 0 {
-			all = usable
-		}
+		all = avoiding(all, lacksFile)
+		// A node that is down may have missed an edit of its configuration.
+		all = avoiding(all, func(offer *pb.ServiceSettings) bool { return silent[offer] })
 		old := p.find(service)
 		isInForce := func(offer *pb.ServiceSettings) bool { return proto.Equal(offer, old.offer) }
 		if len(all) == 0 {
@@ -175,6 +181,14 @@ func (p *Proxies) adoptOffers() {
 			p.byService.Store(service, p.build(all[0], old.guard))
 		}
 	}
+}
+
+// avoiding leaves out the worse offers, unless there are no others.
+func avoiding(offers []*pb.ServiceSettings, isWorse func(*pb.ServiceSettings) bool) []*pb.ServiceSettings {
+	if better := slices.DeleteFunc(slices.Clone(offers), isWorse); len(better) > 0 {
+		return better
+	}
+	return offers
 }
 
 func lacksFile(offer *pb.ServiceSettings) bool {

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """One sink is down. The operator takes `sudo` out of allowParameters in every node.json, and restarts the two sinks that
 run. An agent then sends `sudo` through the edge. --control has no sink down, and restarts all three."""
 
