@@ -18,10 +18,14 @@ const nameSeparator = "/"
 // clockLeeway is how far a node's clock may differ from an issuer's.
 const clockLeeway = 30 * time.Second
 
+// MaxToken is the most bytes in a token. It leaves room for a call's other headers.
+const MaxToken = 12 << 10
+
 // IsToken reports whether a credential is meant as a JSON Web Token: three parts, the first of which encodes a "{".
+// A token that is too long may have been cut on its way, and so have fewer parts.
 func IsToken(credential string) bool {
 	return strings.HasPrefix(credential, "e") &&
-		strings.Count(credential, ".") == 2
+		(strings.Count(credential, ".") == 2 || len(credential) > MaxToken)
 }
 
 // IsIdentity reports whether an actor's name has the form of an identity's.

@@ -18,12 +18,8 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-const (
-	// maxToken leaves room for a call's other headers.
-	maxToken = 12 << 10
-	// publishing is how long after a token is first seen its key is surely among the issuer's.
-	publishing = 2 * time.Second
-)
+// publishing is how long after a token is first seen its key is surely among the issuer's.
+const publishing = 2 * time.Second
 
 var algorithms = []jose.SignatureAlgorithm{
 	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512,
@@ -42,9 +38,9 @@ type token struct {
 }
 
 func parse(text string) (*token, error) {
-	if len(text) > maxToken {
+	if len(text) > access.MaxToken {
 		return nil, reason.Unauthenticated.Errorf("the token has over %d bytes; have its issuer leave out some claims",
-			maxToken)
+			access.MaxToken)
 	}
 	signed, err := jose.ParseSignedCompact(text, algorithms)
 	t := &token{signed: signed, hash: access.Hash(text)}

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A person with 400 groups has a token over the limit. An edge should refuse it as a node does."""
 
 import uuid
