@@ -59,7 +59,7 @@ No node has to restart. Start the edge with "rootfence edge --config".`,
 		check := (*config.Plan).CheckRevision
 		return cluster.editPlan(command.Context(), check, func(plan *config.Plan, dir string) error {
 			wanted.Name = args[0]
-			e, err := plan.AddEdge(wanted)
+			e, err := plan.AddEdgeIn(dir, wanted)
 			if err != nil {
 				return err
 			}

@@ -137,6 +137,20 @@ func (p *Plan) AddEdge(n NewEdge) (*EdgePlacement, error) {
 	return e, nil
 }
 
+// AddEdgeIn is AddEdge for a plan that was written to dir. It deletes the edge.json that a removed edge of the same
+// name has left, which would otherwise pass for the operator's edits of the new edge.
+func (p *Plan) AddEdgeIn(dir string, n NewEdge) (*EdgePlacement, error) {
+	existed := p.Edge(n.Name) != nil
+	e, err := p.AddEdge(n)
+	if err != nil || existed {
+		return e, err
+	}
+	if err := os.Remove(EdgePath(dir, n.Name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return e, nil
+}
+
 func (p *Plan) checkNewEdge(n NewEdge) error {
 	isOwner := func(s ServiceDescription) bool { return s.Name == n.Only }
 	switch {

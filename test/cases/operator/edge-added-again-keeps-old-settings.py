@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A shared edge is removed, and its name is added again as the edge of an isolated service, on another port.
 --control takes a new name."""
 
