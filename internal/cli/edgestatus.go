@@ -2,9 +2,11 @@ package cli
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/edge"
 )
 
@@ -20,9 +23,11 @@ const (
 	edgeReady    = "ready"
 	edgeNotReady = "not ready"
 	edgeSilent   = "silent"
+	// An unverified edge runs, and shows a certificate that this machine does not accept.
+	edgeUnverified = "unverified"
 )
 
-// edgeHealth is what one edge of the cluster file has answered. Status is nil if it is silent.
+// edgeHealth is what one edge of the cluster file has answered. Status is nil if it is silent or unverified.
 type edgeHealth struct {
 	Name    string `json:"name"`
 	Service string `json:"service,omitempty"`
@@ -85,7 +90,9 @@ func (f *clusterFlags) askEdges(ctx context.Context) ([]edgeHealth, error) {
 	for i, listed := range file.Edges {
 		asking.Go(func() {
 			e := edgeHealth{Name: listed.Name, Service: listed.Service, URL: listed.URL, State: edgeSilent}
-			switch status, err := edge.Ask(ctx, listed.URL, access.TLS); {
+			switch status, err := askEdge(ctx, listed, access.TLS); {
+			case isUnverified(err):
+				e.State, e.Cause = edgeUnverified, err.Error()
 			case err != nil:
 				e.Cause = err.Error()
 			case status.Name != listed.Name:
@@ -101,6 +108,30 @@ func (f *clusterFlags) askEdges(ctx context.Context) ([]edgeHealth, error) {
 	asking.Wait()
 	return edges, nil
 }
+
+// askEdge also accepts a certificate of the edge's own from a CA that this machine trusts, for its host or for its
+// public name. The question carries no key.
+func askEdge(ctx context.Context, listed client.ClusterEdge, clusterCAs *tls.Config) (*edge.Status, error) {
+	status, refusal := edge.Ask(ctx, listed.URL, clusterCAs)
+	if !isUnverified(refusal) {
+		return status, refusal
+	}
+	others := []*tls.Config{{}}
+	var settings config.EdgeSettings
+	if config.ReadJSON(listed.Config, &settings) == nil {
+		if public, err := url.Parse(settings.PublicURL); err == nil && public.Hostname() != "" {
+			others = append(others, &tls.Config{ServerName: public.Hostname()})
+		}
+	}
+	for _, security := range others {
+		if status, err := edge.Ask(ctx, listed.URL, security); err == nil {
+			return status, nil
+		}
+	}
+	return nil, refusal
+}
+
+func isUnverified(err error) bool { return errors.As(err, new(*tls.CertificateVerificationError)) }
 
 // edgeProblems returns what the edges that answer need of an operator.
 func edgeProblems(edges []edgeHealth) (problems []string) {
@@ -122,6 +153,17 @@ func writeEdges(w io.Writer, edges []edgeHealth) error {
 	}
 	defer fmt.Fprintln(w)
 	return table.flush()
+}
+
+// checkVerified fails for an edge that runs, and cannot be asked which CAs it has.
+func checkVerified(edges []edgeHealth) error {
+	for _, e := range edges {
+		if e.State == edgeUnverified {
+			return fmt.Errorf("edge %s runs, and may lack the last step's CAs (%s); have this machine trust its "+
+				"certificate, as with SSL_CERT_FILE, or stop the edge for this step", e.Name, e.Cause)
+		}
+	}
+	return nil
 }
 
 // edgesBehind names the edges that run with other CAs than these, and those that are silent and so may.

@@ -132,6 +132,9 @@ func (r rotation) step(ctx context.Context, e *keyEdit, step config.Step) (*rota
 			return nil, fmt.Errorf("these edges run without the last step's CAs; "+
 				"give them their keys.json and restart them first: %s", strings.Join(lateEdges, ", "))
 		}
+		if err := checkVerified(edges); err != nil && step != config.StepAdd {
+			return nil, err
+		}
 		// A key that nobody uses yet can harm no node, so adding one never has to wait.
 		if late := behind(health, plan.Secrets.Revision); len(late) > 0 && step != config.StepAdd {
 			return nil, fmt.Errorf("not every node is known to run with revision %d of the secrets; "+

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An edge serves callers with a certificate from a CA that the operator's machine trusts. It misses the restart after
 `rotate tls add`, and the operator takes the next step. --control leaves the edge its certificate from the cluster."""
 
