@@ -80,6 +80,11 @@ func (a *amendCommand) run(command *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
+	if own := named.List.WithoutStandIns(set); len(own) < len(set) {
+		set = own
+		say(command.ErrOrStderr(), "The roots that had ended before a carrier's stop are left out, since their other "+
+			"carriers are no part of this incident. Name such a root, or its ledger's rows, to amend it.")
+	}
 	for _, name := range a.services {
 		if !slices.ContainsFunc(c.Map().Services, func(s *apiv1.Service) bool { return s.Name == name }) {
 			return fmt.Errorf("this cluster has no service %q, so nothing was amended; check its spelling", name)

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 
 func newSetAddressCommand(cluster *clusterFlags, output *outputFlags) *cobra.Command {
 	var site config.Site
-	var offline, stopped bool
+	var offline, stopped, upgraded bool
 	command := &cobra.Command{
 		Use:   "set-address NODE --host HOST",
 		Short: "Give a node a new host or new ports, and keep its data",
@@ -38,12 +39,23 @@ act only with each other, so a copy of a cluster that is moved this way leaves t
 			return errors.New("give the node's new --host, --port or --operator-port")
 		}
 		edit := func(plan *config.Plan, dir string) error {
-			relocation, err := plan.Relocate(dir, args[0], site)
-			if err == nil && !cluster.answersAs(command.Context(), relocation.Entry.Url, plan.Node(args[0]).ID) {
-				err = relocation.CheckFree(command.Context())
+			if version := topology.Version(plan.Map.ClusterVersion); offline && !upgraded &&
+				version < topology.SeventhVersion {
+				return fmt.Errorf("this directory last saw the cluster at version %d, and a node or edge before "+
+					"release 0.7.0 cannot start with the files of this move; nothing was changed: add --upgraded if "+
+					"all of them have 0.7.0, or else run this command with their own program", version)
 			}
+			relocation, err := plan.Relocate(dir, args[0], site)
 			if err != nil {
 				return err
+			}
+			// A node whose offline move is taken back may never have left its address.
+			isOwn := offline && relocation.IsListed() ||
+				cluster.answersAs(command.Context(), relocation.Entry.Url, plan.Node(args[0]).ID)
+			if !isOwn {
+				if err := relocation.CheckFree(command.Context()); err != nil {
+					return err
+				}
 			}
 			var change *apiv1.MapChange
 			if !offline {
@@ -73,6 +85,8 @@ act only with each other, so a copy of a cluster that is moved this way leaves t
 	command.Flags().IntVar(&site.OperatorPort, "operator-port", 0,
 		"an authority node's port for operators (default: the one it has, or with --port the last of its ports)")
 	command.Flags().BoolVar(&offline, "offline", false, "only write files, because the authority is out of reach")
+	command.Flags().BoolVar(&upgraded, "upgraded", false,
+		"with --offline, say that every node and edge has release 0.7.0 or later")
 	addStoppedFlag(command, &stopped)
 	return command
 }
@@ -96,6 +110,8 @@ func writeRelocation(w io.Writer, moved addedNode, offline bool) error {
 	if offline {
 		say(w, "The map is unchanged. After the last move, give every node its node.json and every edge its "+
 			"edge.json, and restart them. Then run this again without --offline.")
+		say(w, "This directory's cluster.json no longer reaches nodes that run with their old files. To take the "+
+			"moves back, run this with --offline and each node's old host and first port.")
 	} else {
 		say(w, "Give every edge its edge.json before its next start.")
 	}

@@ -45,7 +45,9 @@ func (r *revokeCommand) runForCarrier(command *cobra.Command, ids []string) erro
 		states = reason.ToProto(err).Revocations
 	case errors.Is(err, reason.Revoked):
 		return errors.Join(err, plan.Refused())
-	case errors.Is(err, reason.NotFound), errors.Is(err, reason.Invalid):
+	case errors.Is(err, reason.NotFound):
+		return errors.Join(fmt.Errorf("%w\nthe carrier may still act", err), r.forgetStop(c))
+	case errors.Is(err, reason.Invalid):
 		return errors.Join(fmt.Errorf("%w\nthe carrier may still act", err), plan.Refused())
 	case err != nil:
 		return fmt.Errorf("%w\nthe carrier may still act", err)
@@ -88,6 +90,9 @@ func (r *revokeCommand) confirmCarrier(command *cobra.Command, ids []string) (*c
 	soon, cancel := context.WithTimeout(command.Context(), patience)
 	defer cancel()
 	preview, err := c.RevokeCarrier(soon, &apiv1.RevokeCarrierRequest{Carrier: r.carrier, DryRun: true})
+	if errors.Is(err, reason.NotFound) && !r.dryRun {
+		return nil, errors.Join(err, r.forgetStop(c))
+	}
 	if err != nil && (r.dryRun || soon.Err() == nil && !incident.IsPassing(err) || command.Context().Err() != nil) {
 		return nil, err
 	} else if err != nil {
@@ -123,4 +128,8 @@ func (r *revokeCommand) setCarrier(id string) error {
 	}
 	r.carrier = id
 	return nil
+}
+
+func (r *revokeCommand) forgetStop(c *client.Client) error {
+	return incident.ForgetStop(r.folder.Dir, c.Map().ClusterId, r.carrier)
 }

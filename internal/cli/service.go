@@ -56,6 +56,9 @@ Whether a service is external cannot be changed.`,
 			}
 			check := planCheck((*config.Plan).CheckCurrent).andArchive()
 			return cluster.editKeys(command.Context(), check, func(e *keyEdit) error {
+				if err := e.plan.CheckSignersAreTrusted(e.dir); err != nil {
+					return err
+				}
 				if shared {
 					return addSharedService(command, e, output, service, entry)
 				}

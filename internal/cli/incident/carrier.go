@@ -14,8 +14,7 @@ import (
 // ConfirmStop notes in the directory, unless that is empty, that a carrier is about to be stopped. The ids of its
 // stops are known only after the cut, so call Answered or Refused then.
 func ConfirmStop(dir, cluster, carrier, why string) (*Plan, error) {
-	name := Selection{List: &List{meant: []string{carrier}}}.digest(cluster)
-	p := &Plan{request: Request{Dir: dir}, path: filepath.Join(dir, recordPrefix+"carrier-"+name+recordSuffix)}
+	p := &Plan{request: Request{Dir: dir}, path: stopRecordPath(dir, cluster, carrier)}
 	// No later run takes this set up again, since a carrier's id always means the same stops.
 	p.record = record{
 		Version: recordVersion, Cluster: cluster, Reason: revocation.Reason(why), ConfirmedAt: time.Now().UTC(),
@@ -43,6 +42,24 @@ func (p *Plan) Refused() error {
 		return nil
 	}
 	return os.Remove(p.path)
+}
+
+// ForgetStop is for an id that names no carrier. It removes the note of any run that got no answer for that id.
+func ForgetStop(dir, cluster, carrier string) error {
+	if dir == "" {
+		return nil
+	}
+	path := stopRecordPath(dir, cluster, carrier)
+	records, _, err := readRecords(dir, cluster)
+	if noted, found := records[path]; err != nil || !found || len(noted.Epochs) > 0 {
+		return err
+	}
+	return os.Remove(path)
+}
+
+func stopRecordPath(dir, cluster, carrier string) string {
+	name := Selection{List: &List{meant: []string{carrier}}}.digest(cluster)
+	return filepath.Join(dir, recordPrefix+"carrier-"+name+recordSuffix)
 }
 
 // WithoutStandIns drops the roots that the list, which may be nil, has only because a stopped carrier was under them.

@@ -46,6 +46,8 @@ type Plan struct {
 	// MoveID is drawn at each offline move. Files that were moved so may be a copy whose original still runs, with
 	// the same keys, at the addresses in the map. Nodes, edges and commands act only with those that have their own id.
 	MoveID string `json:"moveId,omitempty"`
+	// SettledMoveID is the id that the nodes had when their map last took a move.
+	SettledMoveID string `json:"settledMoveId,omitempty"`
 
 	// inherited is what a restored cluster's control state begins with, besides the map and the first key.
 	inherited *pb.ControlState

@@ -162,7 +162,7 @@ func (s *Settings) listenAt(site Site) {
 
 // SaveRelocation writes the node's settings, a certificate for its new host, and its URLs in cluster.json and in each
 // edge.json. The map is the cluster's, with the change in it. If it is nil, the move is offline: each node's settings
-// get the new address instead, and all files get a new MoveID.
+// get the new address instead, and all files get a new MoveID until every such move is taken back.
 func (p *Plan) SaveRelocation(dir string, r *Relocation, m *apiv1.ClusterMap) error {
 	p.Map = cmp.Or(m, p.Map)
 	entry, err := control.FindNode(p.Map, r.node.Name)
@@ -170,7 +170,12 @@ func (p *Plan) SaveRelocation(dir string, r *Relocation, m *apiv1.ClusterMap) er
 		return err
 	}
 	entry.Url = r.Entry.Url
-	if m == nil && (p.MoveID == "" || r.before != r.Entry.PeerAddress) {
+	switch {
+	case m != nil:
+		p.SettledMoveID = p.MoveID
+	case r.takesLastMoveBack():
+		p.MoveID = p.SettledMoveID
+	case p.MoveID == "" || r.before != r.Entry.PeerAddress:
 		p.MoveID = hex.EncodeToString(random(moveIDSize))
 	}
 	for _, n := range p.Nodes {
@@ -200,6 +205,16 @@ func (p *Plan) SaveRelocation(dir string, r *Relocation, m *apiv1.ClusterMap) er
 	}
 	file.CAFile, file.MoveID = cmp.Or(file.CAFile, p.ClusterFile(dir).CAFile), p.MoveID
 	return errors.Join(WriteClusterFile(dir, file), p.writeEdges(dir))
+}
+
+// IsListed reports that the new address is the one that the map has for the node.
+func (r *Relocation) IsListed() bool { return r.Entry.PeerAddress == r.listed }
+
+// takesLastMoveBack reports that every node is then at its address in the map.
+func (r *Relocation) takesLastMoveBack() bool {
+	return r.IsListed() && !slices.ContainsFunc(r.settings.MovedPeers, func(m peer.Move) bool {
+		return m.Node != r.node.Name && m.From != m.To
+	})
 }
 
 // tell enters the relocation in one node's movedPeers or, once the map has it, takes it out.

@@ -51,6 +51,24 @@ func (p *Plan) trustToSave(dir string) (*certificate.Trust, error) {
 	return trust, nil
 }
 
+// CheckSignersAreTrusted refuses a trust file that lacks a key which signs now, or is about to.
+func (p *Plan) CheckSignersAreTrusted(dir string) error {
+	saved, err := p.savedTrust(dir)
+	if err != nil {
+		return err
+	}
+	settled := slices.Concat(saved.Keys, p.Secrets.formerSigningKeys())
+	for _, key := range p.Trust().Keys {
+		same := func(other certificate.TrustedKey) bool { return other.PublicKey.Equal(key.PublicKey) }
+		if !slices.ContainsFunc(settled, same) {
+			return fmt.Errorf("%s lacks the key %s, which is in use, so nothing was changed. If that key has leaked, "+
+				"run `rootfence rotate signing` first. Otherwise put the file's newest copy back, or delete it and "+
+				"run `rootfence rotate rewrite-trust`", filepath.Join(dir, trustFile), key.ID)
+		}
+	}
+	return nil
+}
+
 // RewriteTrust replaces an unusable trust file with one that has every key. It returns the ids of the former keys,
 // any of which the operator may have removed before.
 func RewriteTrust(dir string) (former []string, err error) {

@@ -77,7 +77,7 @@ func (s *Source) checkOldNodes(ctx context.Context) error {
 	case isCopy && s.oldNodes == SilenceProvesNothing:
 		return errors.New("the new cluster has another archive, so say what this is: add --rehearse to leave the old " +
 			"cluster alone, or stop all its nodes and add --old-nodes-stopped to take its place")
-	case isCopy && s.oldNodes != SilenceVouchedFor:
+	case s.rehearses():
 		s.Rehearsal = true
 		return nil
 	}
@@ -141,3 +141,5 @@ func ask(ctx context.Context, address, cluster string) nodeState {
 	}
 	return absent
 }
+
+func (s *Source) rehearses() bool { return s.CopiedTo != "" && s.oldNodes != SilenceVouchedFor }

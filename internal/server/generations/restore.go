@@ -329,6 +329,7 @@ func Begin(ctx context.Context, d config.Description, source *Source) (*config.P
 			Number: source.Number, TimeMs: source.TimeMs, Map: source.Map, Positions: source.Positions,
 			Webhooks: source.KeptWebhooks(), ControlEvents: source.ControlEvents,
 		}}
+		origin.TookOver = !source.rehearses()
 		from = originOf(origin)
 		plan, err = config.Succeed(d, config.Predecessor{
 			Map: source.Layout, Trust: source.Keys, NextGeneration: source.nextGeneration, Gaps: source.Gaps,

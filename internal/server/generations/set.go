@@ -73,7 +73,7 @@ func (f folder) requireHistory(plan *config.Plan) error {
 }
 
 // reclaimAfter takes a backup from before the cluster was restored. If that restore was a rehearsal, the place may
-// instead be the archive of a cluster that runs, which the claim would stop.
+// instead be the archive of a cluster that runs, even if it does not answer here, and the claim would stop it.
 func (f folder) reclaimAfter(ctx context.Context, earlier folder, plan *config.Plan) error {
 	p, err := earlier.newestPoint()
 	if err != nil {
@@ -83,6 +83,14 @@ func (f folder) reclaimAfter(ctx context.Context, earlier folder, plan *config.P
 		return errors.New("that place has no restore point of this cluster, or of one that it was restored from; " +
 			"give a backup of this cluster's archive, or an empty place")
 	}
+	origin, err := savedOrigin(plan)
+	if err != nil {
+		return err
+	}
+	if !origin.TookOver {
+		return fmt.Errorf("that place has the history of the cluster %s, which would stop for good, and this "+
+			"cluster is not known to have taken its place; give an empty place", p.Map.ClusterId)
+	}
 	if slices.Contains(askNodes(ctx, p), running) {
 		return fmt.Errorf("that place has the history of the cluster %s, which still runs and would stop; "+
 			"give an empty place", p.Map.ClusterId)
@@ -90,11 +98,20 @@ func (f folder) reclaimAfter(ctx context.Context, earlier folder, plan *config.P
 	return f.reclaim(plan)
 }
 
-func (f folder) reclaim(plan *config.Plan) error {
-	r, origin := &Record{Version: recordVersion, Cluster: plan.Map.ClusterId}, &pb.Origin{}
+func savedOrigin(plan *config.Plan) (*pb.Origin, error) {
+	origin := &pb.Origin{}
 	if err := proto.Unmarshal(plan.Secrets.Origin, origin); err != nil {
-		return fmt.Errorf("the origin in the cluster's secrets is malformed: %w", err)
+		return nil, fmt.Errorf("the origin in the cluster's secrets is malformed: %w", err)
 	}
+	return origin, nil
+}
+
+func (f folder) reclaim(plan *config.Plan) error {
+	origin, err := savedOrigin(plan)
+	if err != nil {
+		return err
+	}
+	r := &Record{Version: recordVersion, Cluster: plan.Map.ClusterId}
 	if origin.Point != nil {
 		r.From = originOf(origin)
 	}

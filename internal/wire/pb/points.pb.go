@@ -669,8 +669,10 @@ func (x *FindRows) GetGeneration() uint32 {
 type Origin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only its time, its map and its positions.
-	Point         *RestorePoint `protobuf:"bytes,1,opt,name=point,proto3" json:"point,omitempty"`
-	RestoredMs    int64         `protobuf:"varint,2,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
+	Point      *RestorePoint `protobuf:"bytes,1,opt,name=point,proto3" json:"point,omitempty"`
+	RestoredMs int64         `protobuf:"varint,2,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
+	// The restore was no rehearsal, so the earlier cluster may never run again. Before version 7 this was not recorded.
+	TookOver      bool `protobuf:"varint,3,opt,name=took_over,json=tookOver,proto3" json:"took_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,6 +719,13 @@ func (x *Origin) GetRestoredMs() int64 {
 		return x.RestoredMs
 	}
 	return 0
+}
+
+func (x *Origin) GetTookOver() bool {
+	if x != nil {
+		return x.TookOver
+	}
+	return false
 }
 
 var File_rootfence_internal_v1_points_proto protoreflect.FileDescriptor
@@ -780,11 +789,12 @@ const file_rootfence_internal_v1_points_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
-	"generation\"d\n" +
+	"generation\"\x81\x01\n" +
 	"\x06Origin\x129\n" +
 	"\x05point\x18\x01 \x01(\v2#.rootfence.internal.v1.RestorePointR\x05point\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\x03R\n" +
-	"restoredMsB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
+	"restoredMs\x12\x1b\n" +
+	"\ttook_over\x18\x03 \x01(\bR\btookOverB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
 
 var (
 	file_rootfence_internal_v1_points_proto_rawDescOnce sync.Once

@@ -1,7 +1,6 @@
 package revocation
 
 import (
-	"bytes"
 	"encoding/base64"
 	"encoding/json"
 	"regexp"
@@ -49,7 +48,9 @@ func hideWebToken(word string) string {
 	return word
 }
 
+// encodesObject leaves out an empty object, which has no claims, and which a word such as "e30" encodes.
 func encodesObject(part string) bool {
+	var fields map[string]json.RawMessage
 	text, err := base64.RawURLEncoding.DecodeString(part)
-	return err == nil && bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) && json.Valid(text)
+	return err == nil && json.Unmarshal(text, &fields) == nil && len(fields) > 0
 }

@@ -1,0 +1,13 @@
+# One offline move locked the operator's directory out of the running cluster
+
+Status: fixed.
+
+**Found by** a tester of the fixes to the operator's tools. Release 0.6.0 did not have it. After `node set-address --offline` in the real directory, `revoke` got `UNAVAILABLE`, and no command took the move back.
+
+**Cause.** [Each offline move draws an id](copy-acknowledges-originals-revoke.md), and so did the move back.
+
+**Fix.** Once every node is back at its address in the map, the files get the id that they had. The command says that its files no longer reach the running nodes, and how to go back.
+
+**Rejected.** The command cannot refuse while the cluster answers, since the original of a copy answers too.
+
+**Test.** test/cases/operator/offline-move-locks-operator-out.py.

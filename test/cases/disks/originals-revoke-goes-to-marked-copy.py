@@ -1,0 +1,30 @@
+# mark: open
+"""An authority node has been moved in the ordinary way. A backup is then tested as the manual says, with every node moved
+by --offline, and one of them gets the address that has become free. An operator whose cluster.json still has that address
+revokes a real root. That must not be acknowledged by the copy. --control gives the copy only fresh ports."""
+
+import urllib.parse
+from contextlib import closing
+
+from copies import *
+
+with Cluster() as c:
+    token, name = c.carrier("run", ["tickets"]), "authority-0"
+    mine, freed = shutil.copy(c.file, c.dir + "/c/mine.json"), urllib.parse.urlparse(c.node[name]["url"]).port
+    c.stop(name)
+    move = ("node", "set-address", name, "--port", str(claim_ports()), "--stopped")
+    until(lambda: c.run(*move)[0] == 0, "the node was not moved")
+    c.reload()
+    c.start(name)
+    c.ready(*c.names, leaders=True) or give_up("the moved node is not ready")
+
+    def reuse(other):
+        ports = ("--port", str(freed), "--operator-port", str(claim_ports()))
+        CONTROL or other.must_run("node", "set-address", name, *ports, "--offline")
+
+    with closing(copy_of(c, reuse)) as other:
+        other.is_ready or give_up("the copy did not start")
+        code, said = c.run("revoke", "run", "--reason", "real", "--yes", "--out", c.dir + "/o", "--cluster", mine)
+    effect = c.commit(token, "late")[0]
+    saw = f"the revoke exits {code} with {said.splitlines()[0]!r}, and the original's effect is then {effect or 'committed'}"
+    finish([saw] * (code == 0 and not effect), saw)
