@@ -43,9 +43,9 @@ type Config struct {
 	TLS *tls.Config
 	// Dial, if set, opens the connections in place of TCP. It is given a HOST:PORT.
 	Dial DialFunc
-	// MoveID, if set, is the moveId in cluster.json. The client then calls only nodes and edges that have the same,
-	// so a client of a copy of a cluster never acts on the original.
-	MoveID string
+	// MoveID, if not nil, is the moveId in cluster.json, which may be empty. The client then follows only nodes and
+	// edges that have the same, so the clients of a cluster and of its copy never act on each other's.
+	MoveID *string
 }
 
 // DialFunc opens a connection to a HOST:PORT.
@@ -68,7 +68,7 @@ type Options struct {
 type Client struct {
 	tls    *tls.Config
 	dial   DialFunc
-	moveID string
+	moveID *string
 	seeds  []*node
 	// turns has the seeds in an order of this client's own, so that the clients of a failed edge spread over the rest.
 	turns []*node

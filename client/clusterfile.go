@@ -121,7 +121,7 @@ func ReadClusterFile(path string) (*ClusterFile, error) {
 
 // Config returns the configuration of a client with the operator's key.
 func (f *ClusterFile) Config() (Config, error) {
-	config := Config{Key: f.OperatorKey, OperatorURLs: map[string]string{}, MoveID: f.MoveID}
+	config := Config{Key: f.OperatorKey, OperatorURLs: map[string]string{}, MoveID: new(f.MoveID)}
 	for _, n := range f.Nodes {
 		if !slices.Contains(config.URLs, n.URL) {
 			config.URLs = append(config.URLs, n.URL)

@@ -21,16 +21,17 @@ var errOtherMove = errors.New("its moveId is not this client's, so one of the tw
 	"or lacks its files from the last `node set-address --offline`")
 
 func (c *Client) checkMoveID(answer *apiv1.GetMapResponse) error {
-	if c.moveID != "" && answer.MoveId != c.moveID {
+	if c.moveID != nil && answer.MoveId != *c.moveID {
 		return errOtherMove
 	}
 	return nil
 }
 
 // askMoveID checks the server before the connection carries any call. The client compares, and not the server,
-// since the original of a copy may run a release that knows nothing of moves.
+// since the original of a copy may run a release that knows nothing of moves. A cluster that was never moved
+// has only its own addresses in its map, so its clients check only the source of each map.
 func (c *Client) askMoveID(conn net.Conn, u *url.URL) error {
-	if c.moveID == "" {
+	if c.moveID == nil || *c.moveID == "" {
 		return nil
 	}
 	question := fmt.Sprintf(`{"knownVersion":"%d"}`, uint64(math.MaxUint64))

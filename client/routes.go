@@ -183,6 +183,9 @@ func (c *Client) askMap(ctx context.Context, n *node) error {
 		request.KnownVersion = known.Proto.Version
 	}
 	answer, err := c.getMap(ctx, n, request)
+	if err == nil {
+		err = c.checkMoveID(answer)
+	}
 	if err != nil {
 		cause := strings.TrimSuffix(messageOf(err), tryAnother)
 		return reason.Unavailable.Errorf("%s did not answer (%s); %s", n.main.url,

@@ -110,7 +110,9 @@ func (u *uplink) access() client.Config {
 	trusted.AppendCertsFromPEM([]byte(u.config.Keys.Authorities))
 	urls := slices.AppendSeq(slices.Collect(maps.Values(u.config.Nodes)), maps.Values(*u.nodes.Load()))
 	slices.Sort(urls)
-	access := client.Config{URLs: slices.Compact(urls), TLS: &tls.Config{RootCAs: trusted}, MoveID: u.config.MoveID}
+	access := client.Config{
+		URLs: slices.Compact(urls), TLS: &tls.Config{RootCAs: trusted}, MoveID: new(u.config.MoveID),
+	}
 	if u.config.PeerProxy != "" {
 		access.Dial = u.dialThroughProxy
 	}

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An authority node has been moved in the ordinary way. A backup is then tested as the manual says, with every node moved
 by --offline, and one of them gets the address that has become free. An operator whose cluster.json still has that address
 revokes a real root. That must not be acknowledged by the copy. --control gives the copy only fresh ports."""
