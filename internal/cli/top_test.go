@@ -14,13 +14,20 @@ func TestFindingARunaway(t *testing.T) {
 	onShift(t, local.Spec{Shards: 2}, theBusiest, aReboundRunaway, slipsWithTop)
 }
 
-// topShows asks again if need be, since on a slow machine a list may lack a node's counts or the names.
+// blankCell finds a root without its state, or a carrier without its name. A slow authority leaves those out.
+const blankCell = `(?m)^([a-z]+ +1|\S+/1/1) +-? +(\d+ +\S+/s|crm|payments)`
+
+// topShows asks again only if the list shows that it lacks something: a node's counts, a state or a name.
 func (s *shift) topShows(flags string, patterns ...string) {
 	s.Helper()
 	localtest.Eventually(s, func() error {
 		j := s.run(strings.Fields("top " + flags)...)
 		j.ends(0)
-		return j.lacks(patterns...)
+		err := j.lacks(patterns...)
+		if err != nil && j.lacks(blankCell+"|No counts came from") != nil {
+			s.Fatal(err)
+		}
+		return err
 	})
 }
 
