@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -32,6 +31,7 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard/temporalguard"
 	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/must"
 	"github.com/rootfence/rootfence/token"
@@ -94,7 +94,7 @@ func startOn(t *testing.T, spec local.Spec, program ...string) *rig {
 }
 
 // startServer starts a Temporal server that listens on loopback and calls nobody.
-// The server picks free ports and binds them later, so it can find one taken, and then ends before it has answered.
+// The server picks its inner ports and binds them later, so it can find one taken, and end before it has answered.
 func (r *rig) startServer() string {
 	const starts = 3
 	for range starts {
@@ -107,11 +107,10 @@ func (r *rig) startServer() string {
 }
 
 func (r *rig) tryServer() (address string, answered bool) {
-	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	address, port := listener.Addr().String(), listener.Addr().(*net.TCPAddr).Port
-	r.Must(listener.Close())
+	port := strconv.Itoa(localtest.Port(r))
+	address = "127.0.0.1:" + port
 	server := exec.Command(".venv/bin/temporal", "server", "start-dev", "--headless", "--ip", "127.0.0.1",
-		"--port", strconv.Itoa(port), "--disable-config-file", "--disable-config-env",
+		"--port", port, "--disable-config-file", "--disable-config-env",
 		"--dynamic-config-value", "frontend.enableServerVersionCheck=false")
 	server.Env = []string{"TEMPORAL_VERSION_CHECK_DISABLED=1", "HOME=" + r.TempDir()}
 	_, ended := r.background(server)
@@ -128,7 +127,7 @@ func (r *rig) tryServer() (address string, answered bool) {
 	return address, answered
 }
 
-// background runs a command until it is killed, or the test ends.
+// background runs a command until it is killed, or the test ends. It logs the output of one that exits by itself.
 func (r *rig) background(command *exec.Cmd) (kill func(), ended *atomic.Bool) {
 	var output bytes.Buffer
 	command.Stdout, command.Stderr = &output, &output
@@ -144,7 +143,8 @@ func (r *rig) background(command *exec.Cmd) (kill func(), ended *atomic.Bool) {
 		running.Wait()
 	}
 	r.Cleanup(func() {
-		if kill(); r.Failed() {
+		endedEarly := ended.Load()
+		if kill(); r.Failed() || endedEarly && command.ProcessState.Exited() {
 			r.Logf("%s ended with:\n%s", command, output.Bytes()[max(0, output.Len()-4000):])
 		}
 	})
