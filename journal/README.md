@@ -193,6 +193,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [A drill of what users run, from a punctual generator](a-punctual-generator.md)
 - [One table for all adapters](one-table-for-all-adapters.md)
 - [The independent check, and what it found](independent-check.md)
+- [Checks that follow the promises](checks-that-follow-the-promises.md)
 - [A drill of a real fleet](a-drill-of-a-real-fleet.md)
 - [The real fleet through edges](the-real-fleet-through-edges.md)
 - [The real fleet under faults and overload](the-real-fleet-under-faults.md)

@@ -84,15 +84,24 @@ func (b *blow) withhold(harm func(path string) error) error {
 
 // injectStoreFaults runs beside the nodes' faults, until the site is closing.
 func (s *site) injectStoreFaults(ctx context.Context, log func(string, ...any)) error {
-	b, cards := &blow{site: s, ctx: ctx, random: newDice(s.seed, 1<<35)}, &deck{kinds: storeFaults}
-	for s.archive != nil && s.rest(6*time.Second, b.random) {
+	if s.archive == nil {
+		return nil
+	}
+	b := &blow{site: s, ctx: ctx, random: newDice(s.seed, 1<<35)}
+	return b.injectBeside(storeFaults, 6*time.Second, log)
+}
+
+// injectBeside deals faults that strike no node, with rests of about that limit, until the site is closing.
+func (b *blow) injectBeside(kinds []faultKind, limit time.Duration, log func(string, ...any)) error {
+	cards := &deck{kinds: kinds}
+	for b.rest(limit, b.random) {
 		began, kind := now(), cards.deal(b.random)
 		if err := kind.strike(b); err != nil {
 			return fmt.Errorf("%s: %w", kind.name, err)
 		}
 		log("%s to %s  %s", clock(began), clock(now()), kind.name)
-		s.count(faultsCount, 1)
-		s.count("faults: "+kind.name, 1)
+		b.count(faultsCount, 1)
+		b.count("faults: "+kind.name, 1)
 	}
 	return nil
 }
@@ -116,6 +125,7 @@ func (s *story) revisit(ctx context.Context) {
 		}
 		e := pick(s.random, s.epochs)
 		s.probe(ctx)
+		s.stopLate(ctx)
 		s.look(ctx, e)
 		s.streamCertificates(ctx, s.epochs)
 		s.revoke(ctx, s.orderExactly(e, pick(s.random, s.epochs)))

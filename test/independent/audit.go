@@ -121,6 +121,7 @@ func (s *site) audit(ctx context.Context, stories []*story) ([]keepsake, error) 
 		each(stories, func(st *story) error {
 			st.rebindLate(ctx)
 			st.probe(ctx)
+			st.stopLate(ctx)
 			st.countOn(ctx)
 			return nil
 		}),
@@ -129,6 +130,7 @@ func (s *site) audit(ctx context.Context, stories []*story) ([]keepsake, error) 
 			if err := st.readEvidence(ctx, 100); err != nil {
 				return err
 			}
+			st.history.absences = s.absences
 			judge(&st.history, s.outages, s.findings)
 			if k := st.keep(); st == alone || st.random.below(len(stories)) < restoredStories {
 				for _, e := range k.epochs {

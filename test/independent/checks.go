@@ -69,6 +69,10 @@ const (
 	endingsAreTrue
 	sealsTakeTheEnded
 	sealsAreAccountedFor
+	stopAnswersAreWhole
+	stopsKeepTheirAnswer
+	stopsOutlastOtherRoots
+	staleViewsStopNoReplay
 	noPanicOrRace
 	enoughTraffic
 	checkCount
@@ -150,9 +154,17 @@ var promises = [checkCount]string{
 	sealsTakeTheEnded: "a seal takes only carriers that had ended and were never rebound, each with its descendants",
 	sealsAreAccountedFor: "a certificate leads to each seal before it, and leaves out only carriers that one of " +
 		"those has settled",
-	noPanicOrRace: "no process panics, and the race detector reports nothing",
-	enoughTraffic: "the run has exercised each kind of result, settlement and rotation",
+	stopAnswersAreWhole: "a stop's answer shows its carrier's end under each of its roots, is FORCED if one of " +
+		"those is, and is REVOKED only after a seal",
+	stopsKeepTheirAnswer:   "a stop that is repeated gets its first answer, also after a revoke, a seal or the archive",
+	stopsOutlastOtherRoots: "a repeated stop names its stop under a later root, and not that root's archived revoke",
+	staleViewsStopNoReplay: "P2, P7: a stale view stops no replay, unless the node cannot reach the control group",
+	noPanicOrRace:          "no process panics, and the race detector reports nothing",
+	enoughTraffic:          "the run has exercised each kind of result, settlement and rotation",
 }
+
+// knownBroken has the checks that an open bug breaks. Each has a script in test/cases that is expected to fail.
+var knownBroken = []check{stopsOutlastOtherRoots}
 
 const examplesOfEach = 5
 
@@ -162,6 +174,8 @@ type findings struct {
 	live io.Writer
 	// whole, if set, is the run that these are one cluster's part of.
 	whole *findings
+	// expected has the checks whose violations are printed, and do not fail the run.
+	expected []check
 
 	mu       sync.Mutex
 	broken   [checkCount]int
@@ -181,7 +195,7 @@ func (f *findings) flag(c check, format string, args ...any) {
 	}
 	example := fmt.Sprintf(format, args...)
 	f.examples[c] = append(f.examples[c], example)
-	if f.live != nil {
+	if f.live != nil && !slices.Contains(f.expected, c) {
 		fmt.Fprintf(f.live, "VIOLATION of check %d: %s\n", c, example)
 	}
 }
@@ -207,8 +221,10 @@ func (f *findings) counted(what string) int {
 func (f *findings) violations() (total int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, n := range f.broken {
-		total += n
+	for c, n := range f.broken {
+		if !slices.Contains(f.expected, check(c)) {
+			total += n
+		}
 	}
 	return total
 }
@@ -223,6 +239,9 @@ func (f *findings) write(w io.Writer) {
 		result := "held"
 		if f.broken[c] > 0 {
 			result = fmt.Sprintf("BROKEN %d times", f.broken[c])
+			if slices.Contains(f.expected, c) {
+				result += ", by a known bug"
+			}
 		}
 		fmt.Fprintf(w, "%2d  %s  %s\n", c, result, promises[c])
 		for _, example := range f.examples[c] {

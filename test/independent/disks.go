@@ -97,9 +97,7 @@ func copyFile(from, to string) error {
 }
 
 func (b *blow) corrupt() error {
-	if at := slices.Index(b.others, b.tier.spoiled); at >= 0 {
-		b.victim, b.others[at] = b.others[at], b.victim
-	}
+	b.aimAt(b.tier.spoiled)
 	b.tier.spoiled = b.victim
 	return b.damage(func(dir string) error {
 		var files []string

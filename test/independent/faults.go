@@ -37,7 +37,9 @@ const everyNodeLosesPower = "every node loses power"
 // nodeFaults strike every cluster.
 var nodeFaults = []faultKind{
 	{"kill", 4, func(b *blow) error { return b.down(b.moment(), b.victim) }},
-	{"kill two of three", 1, func(b *blow) error { return b.down(b.moment()/2, b.victim, b.others[0]) }},
+	{"kill a majority", 1, func(b *blow) error {
+		return b.down(b.moment()/2, append([]*node{b.victim}, b.others[:(len(b.others)+1)/2]...)...)
+	}},
 	{"a tier is down for over a lease", 1, (*blow).tierDown},
 	{everyNodeLosesPower, 1, func(b *blow) error { return b.down(0, b.allNodes()...) }},
 	{"clean restart", 1, (*blow).restart},
@@ -167,9 +169,20 @@ func (s *site) inject(ctx context.Context, t *tier, kind faultKind, random *dice
 	}
 	log("%s  %s: %s was undone at %s, and its tier is ready %.1f s later",
 		clock(now()), b.victim.name, kind.name, clock(undone), float64(now()-undone)/1e9)
+	s.noteAbsences(struck, began)
 	s.count(faultsCount, 1)
 	s.count("faults: "+kind.name, 1)
 	return nil
+}
+
+func (s *site) noteAbsences(struck []*tier, since instant) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, t := range struck {
+		for _, role := range t.roles {
+			s.absences = append(s.absences, outage{role, since, now()})
+		}
+	}
 }
 
 // findLeader returns the leader of one of the tier's groups, if a member knows of any.
@@ -192,6 +205,13 @@ func (b *blow) findLeader() *node {
 		return nil
 	}
 	return pick(b.random, leaders)
+}
+
+// aimAt makes the node the victim, if it is one of the others.
+func (b *blow) aimAt(n *node) {
+	if at := slices.Index(b.others, n); at >= 0 {
+		b.victim, b.others[at] = b.others[at], b.victim
+	}
 }
 
 // moment is sometimes shorter than an election, and sometimes longer.

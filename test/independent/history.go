@@ -64,6 +64,10 @@ type history struct {
 	holders map[string]*holder
 	// archived says that the cluster has an archive, where upstreams' answers expire.
 	archived bool
+	// stopAnswers has the final answers to RevokeCarrier, in their order.
+	stopAnswers []stopAnswer
+	// absences has the times in which a fault may have kept one of a service's nodes from all others.
+	absences []outage
 }
 
 type epoch struct {
@@ -214,6 +218,7 @@ type route struct {
 	acts []act
 	// suspended has the calls that got SUSPENDED.
 	suspended []interval
+	stale     []staleCall
 
 	sending
 }
@@ -222,6 +227,9 @@ func (l *route) noteCall(c call, err error) {
 	l.calls = append(l.calls, c)
 	if errors.Is(err, reason.Suspended) {
 		l.suspended = append(l.suspended, interval{c.sent, c.got})
+	}
+	if !c.altered && blamesOnlyTheView(err) {
+		l.stale = append(l.stale, staleCall{interval{c.sent, c.got}, c.key, err})
 	}
 }
 

@@ -69,6 +69,7 @@ func (j *judgement) judgeAuthority() {
 	for _, e := range j.stops {
 		j.judgeStop(e)
 	}
+	j.judgeStopAnswers()
 	for _, e := range j.seals {
 		j.judgeSeal(e)
 	}
@@ -163,6 +164,7 @@ type keyStory struct {
 func (j *judgement) judgeRoute(l *route, rows []row) {
 	keys, revokedAt := j.sumCalls(l)
 	j.judgeRefusal(l.String(), l.carrier, revokedAt)
+	j.judgeStaleCalls(l, keys)
 	for _, a := range l.acts {
 		if a.key >= l.keys {
 			j.flag(upstreamMatchesLedger, "%s: the upstream has key %d, which nobody sent", l, a.key)

@@ -59,6 +59,14 @@ func TestPlantedViolationsOfStopsAreFound(t *testing.T) {
 		"a descendant that acts on": {nothingAfterAcknowledgement, func(s *stoppedSample) {
 			s.accept(s.files, s.first, 80, "", "")
 		}},
+		"a descendant that acts on where it was rebound with its parent": {nothingAfterAcknowledgement,
+			func(s *stoppedSample) {
+				s.lead.noteRebind(s.second, at(50), at(51), nil)
+				s.helper.noteRebind(s.second, at(50), at(51), nil)
+				s.stops = append(s.stops, &epoch{root: "stop-2", number: 1, cutSent: at(60),
+					stop: stop{s.lead, s.second}, sightings: s.stop.sightings})
+				s.accept(s.files, s.second, 80, "", "")
+			}},
 		"a permit that outlasts the stop": {acknowledgementWaits, func(s *stoppedSample) {
 			s.holder.route, s.holder.closing = s.lead.route(vault), at(80)
 		}},

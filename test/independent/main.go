@@ -39,13 +39,22 @@ const (
 	workerRole = "river-worker"
 )
 
+// These kinds of cluster are like those whose clients call the sinks, with more to go wrong.
+const (
+	// withEdges has half of its calls go through edges, and roots whose old rows move to the archive.
+	withEdges = "edges"
+	// withRepair has a spare node in each tier, to which it moves the replicas of a silent one.
+	withRepair = "repair"
+)
+
 type settings struct {
+	edges, repairs                            int
 	stories                                   int
 	duration                                  time.Duration
 	rate, faults, effects, clusters, adapters int
 	seed                                      uint64
 	binary                                    string
-	race, scenes                              bool
+	race, scenes, allowKnown                  bool
 }
 
 func main() {
@@ -57,11 +66,15 @@ func main() {
 	flag.IntVar(&s.effects, "effects", 100_000_000, "go on until this many effects have been committed and checked")
 	flag.IntVar(&s.clusters, "clusters", len(layouts), "run at least this many clusters without adapters")
 	flag.IntVar(&s.adapters, "adapters", len(layouts), "run this many clusters with adapters, which need PostgreSQL")
+	flag.IntVar(&s.edges, "edges", len(layouts), "run this many clusters with edges, and with rows that move")
+	flag.IntVar(&s.repairs, "repairs", len(layouts), "run this many clusters that repair themselves. "+
+		"Those with an odd seed have five replicas")
 	flag.Uint64Var(&s.seed, "seed", 1, "the seed of the first cluster of each kind. It rises by one for each. "+
 		"Seeds 1, 2 and 3 give the shared, the isolated and the colocated layout, and so on in turn. "+
 		"A multiple of 4 has no archive")
 	flag.BoolVar(&s.race, "race", false, "build the program with the race detector")
 	flag.BoolVar(&s.scenes, "scenes", true, "also check a certificate's size, and a rollback of every disk")
+	flag.BoolVar(&s.allowKnown, "allow-known", false, "print the violations of a known bug, but go on and pass")
 	flag.StringVar(&s.binary, "binary", "", "the program to check, built with the tag faults (default: build it)")
 	flag.Parse()
 	var err error
@@ -87,6 +100,9 @@ func (s *settings) run() error {
 	if s.duration <= 0 || s.rate < 1000 || s.stories < 2 {
 		return errors.New("there is nothing to check; give a positive -duration, and at least -rate 1000 -stories 2")
 	}
+	if s.edges < 0 || s.repairs < 0 {
+		return errors.New("-edges and -repairs count clusters, and must not be negative")
+	}
 	dir, err := os.MkdirTemp("", "independent-")
 	if err != nil {
 		return err
@@ -102,6 +118,9 @@ func (s *settings) run() error {
 		return err
 	}
 	r, began := &run{settings: s, dir: dir, found: &findings{live: os.Stdout}}, time.Now()
+	if s.allowKnown {
+		r.found.expected = knownBroken
+	}
 	err = errors.Join(r.checkAll(), r.found.readRaces(dir))
 	r.found.write(os.Stdout)
 	fmt.Printf("%d violations over %d faults and %d effects, on %d clusters, in %.0f s\n", r.found.violations(),
@@ -193,8 +212,35 @@ func (r *run) checkAll() error {
 	if r.clusters >= 2 {
 		r.found.requireSinkTraffic()
 	}
+	if err := r.checkKind(withEdges, r.edges, &deck{kinds: all}, edgeCallsCount); err != nil {
+		return err
+	}
+	// At least one of two clusters has an archive.
+	if r.edges >= 2 {
+		r.found.requireOnce(movedCount)
+	}
+	repairs := &deck{kinds: append(slices.Clone(nodeFaults), silence), early: []faultKind{silence}}
+	if err := r.checkKind(withRepair, r.repairs, repairs, repairsCount); err != nil {
+		return err
+	}
 	if r.found.broken[enoughTraffic] > 0 {
 		return errors.New("the run was too thin; give a longer -duration")
+	}
+	return nil
+}
+
+// checkKind runs some clusters of one kind, which together must have exercised what that kind is for.
+func (r *run) checkKind(kind string, clusters int, cards *deck, exercised string) error {
+	for i := range uint64(clusters) {
+		err := r.onCluster(kind, r.seed+i, func(at *site, ctx context.Context) error {
+			return at.checkSinks(ctx, r.settings, cards)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if clusters > 0 {
+		r.found.requireOnce(exercised)
 	}
 	return nil
 }
@@ -207,7 +253,8 @@ func (r *run) onCluster(kind string, seed uint64, check func(*site, context.Cont
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	at := &site{findings: &findings{whole: r.found}, binary: r.binary, seed: seed, closing: make(chan struct{})}
+	found := &findings{whole: r.found, expected: r.found.expected}
+	at := &site{findings: found, binary: r.binary, seed: seed, kind: kind, closing: make(chan struct{})}
 	at.dir = filepath.Join(r.dir, fmt.Sprint(kind, "-", seed))
 	began := time.Now()
 	var err error
@@ -239,8 +286,18 @@ func (s *site) openFaultLog() (printf func(string, ...any), err error) {
 func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) error {
 	spec := s.spec(firstPartitions, services...)
 	spec.ManifestLimit = roomForCarriers
+	switch s.kind {
+	case withEdges:
+		spec.Edges = edgesOfACluster
+	case withRepair:
+		spec.Zones, spec.Replicas = true, s.replicas()
+		spec.AuthorityNodes, spec.SinksPerService = spec.Replicas+1, spec.Replicas+1
+	}
 	if err := s.start(ctx, spec); err != nil {
 		return err
+	}
+	if s.kind == withRepair {
+		s.hastenRepair(ctx)
 	}
 	log, err := s.openFaultLog()
 	if err := errors.Join(err, s.slowUpstream(ctx)); err != nil {
@@ -252,9 +309,14 @@ func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) err
 	injected := make(chan error)
 	go func() { injected <- s.injectFaults(ctx, cards, log) }()
 	go func() { injected <- s.injectStoreFaults(ctx, log) }()
+	go func() { injected <- s.injectEdgeFaults(ctx, log) }()
 	atOnce := min(max(given.rate/2500, 24), given.stories)
-	sealing := make(chan []*story)
-	go func() { sealing <- s.playSealsUntilClosing(ctx, given.rate/atOnce) }()
+	var beside sync.WaitGroup
+	var sealing, moving []*story
+	beside.Go(func() { sealing = s.playInTurn(ctx, 1<<21, given.rate/atOnce, (*story).playSeals) })
+	if s.kind == withEdges && s.archive != nil {
+		beside.Go(func() { moving = s.playInTurn(ctx, 1<<22, given.rate/atOnce, (*story).playMovedRows) })
+	}
 	stories := playUntilClosing(s, atOnce, s.newStory, func(st *story, handOver func()) {
 		switch {
 		case st.random.oneIn(5):
@@ -266,8 +328,9 @@ func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) err
 		}
 		st.revisit(ctx)
 	})
-	stories = append(stories, <-sealing...)
-	if err := errors.Join(<-injected, <-injected, ctx.Err()); err != nil {
+	beside.Wait()
+	stories = slices.Concat(stories, sealing, moving)
+	if err := errors.Join(<-injected, <-injected, <-injected, ctx.Err()); err != nil {
 		return err
 	}
 	auditing, cancel := context.WithTimeout(context.Background(), patience)
@@ -285,6 +348,16 @@ func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) err
 	restoring, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	return s.checkRestore(restoring, kept, min(given.rate, mostCallsAtALoss))
+}
+
+// playInTurn plays stories of one kind, one after another. It numbers them from first.
+func (s *site) playInTurn(ctx context.Context, first, rate int,
+	play func(*story, context.Context, int, func())) []*story {
+	create := func(number int) *story { return s.newStory(first + number) }
+	return playUntilClosing(s, 1, create, func(st *story, handOver func()) {
+		play(st, ctx, rate, handOver)
+		st.revisit(ctx)
+	})
 }
 
 // playUntilClosing starts a story whenever another hands over. It returns when all have ended.

@@ -43,6 +43,10 @@ const (
 	sealsCount            = "seals"
 	sealedCount           = "carriers that a root's certificate calls sealed"
 	redeliveredCount      = "sealed jobs that were delivered again"
+	repeatedStopsCount    = "stops that were repeated"
+	edgeCallsCount        = "JSON calls through an edge"
+	movedCount            = "live roots whose rows were found in the archive's packs"
+	repairsCount          = "silent nodes that a group was moved away from"
 	endedCount            = "carriers that a certificate says had "
 )
 
@@ -84,7 +88,15 @@ func (f *findings) requireSinkTraffic() {
 	f.require(archivedLedgersCount, expiredAnswersCount, restoredCount, addedRowsCount, streamedCount,
 		repeatedWebhooksCount, suspensionsCount, suspendedCount, finishedCount, expiredCount, blocksCount,
 		overlapsCount, actingCount, backlogCount, survivedCount, "faults: "+reboot.name,
-		stopsCount, endedCount+finished, endedCount+stopped, sealsCount, sealedCount, redeliveredCount)
+		stopsCount, endedCount+finished, endedCount+stopped, sealsCount, sealedCount, redeliveredCount,
+		repeatedStopsCount)
+}
+
+// requireOnce is for what takes most of a cluster's time.
+func (f *findings) requireOnce(what string) {
+	if f.counted(what) == 0 {
+		f.flag(enoughTraffic, "no %s", what)
+	}
 }
 
 func (f *findings) require(counts ...string) {

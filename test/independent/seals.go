@@ -10,16 +10,6 @@ import (
 // roomForCarriers is each root's limit. Only playSeals comes near it.
 const roomForCarriers = 64
 
-// playSealsUntilClosing plays its stories one after another, beside all the others.
-func (s *site) playSealsUntilClosing(ctx context.Context, rate int) []*story {
-	const firstStory = 1 << 21
-	create := func(number int) *story { return s.newStory(firstStory + number) }
-	return playUntilClosing(s, 1, create, func(st *story, handOver func()) {
-		st.playSeals(ctx, rate, handOver)
-		st.revisit(ctx)
-	})
-}
-
 // playSeals is a story whose root runs more jobs than it has room for. Traffic goes on at every job that has finished,
 // so that it races the seals.
 func (s *story) playSeals(ctx context.Context, rate int, handOver func()) {

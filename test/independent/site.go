@@ -28,6 +28,7 @@ type site struct {
 	*findings
 	binary, dir string
 	seed        uint64
+	kind        string
 	services    []string
 	// rotation is nil where no key is rotated.
 	rotation *rotation
@@ -41,6 +42,8 @@ type site struct {
 	mailServer  *standin.Control
 	web         *http.Client
 	clients     []*client.Client
+	// edgeClients is by service, and empty where there are no edges.
+	edgeClients map[string]*client.Client
 	// processGroup is killed when this program ends, however it ends.
 	processGroup int
 	tiers        []*tier
@@ -54,12 +57,14 @@ type site struct {
 
 	mu      sync.Mutex
 	outages []outage
-	held    []io.Closer
+	// absences has the time of each fault, for each service whose nodes it struck.
+	absences []outage
+	held     []io.Closer
 	// clockSetBack is the most by which a fault has set a node's clock back.
 	clockSetBack time.Duration
 }
 
-// tier is three nodes that hold the same groups: those of the authority, of one service, or all.
+// tier is the nodes that share the same groups: those of the authority, of one service, or all.
 type tier struct {
 	roles []string
 	nodes atomic.Pointer[[]*node]
@@ -127,6 +132,9 @@ func (s *site) start(ctx context.Context, spec local.Spec) (err error) {
 			return err
 		}
 		s.clients, s.held = append(s.clients, c), append(s.held, c)
+	}
+	if s.kind == withEdges {
+		return s.connectToEdges(ctx)
 	}
 	return nil
 }

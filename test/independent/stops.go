@@ -72,27 +72,77 @@ func (s *story) stopCarrier(ctx context.Context, named *carrier, family []*carri
 	}
 	time.Sleep(spread / 3)
 	firstSent := now()
-	request := &apiv1.RevokeCarrierRequest{Carrier: named.id, Reason: revokeReason, WaitMs: new(uint32(500))}
 	s.persist(ctx, "stopping "+named.id, func() (bool, error) {
-		sent, reply := now(), &apiv1.RevokeResponse{}
-		err := s.askAuthority(ctx, "RevokeCarrier", request, reply)
-		if failure, ok := errors.AsType[*reason.Error](err); ok {
-			reply.Revocations = failure.Revocations
-		}
-		for _, state := range reply.Revocations {
+		sent := now()
+		states, err := s.askToStop(ctx, named)
+		for _, state := range states {
 			if e := s.noteStop(named, firstSent, sent, state); e != nil {
 				_, _ = s.readCertificate(ctx, e) // It may be provisional. The final one is read below.
 			}
 		}
-		if err != nil && answerTo(err).isFinal() {
+		if errors.Is(err, reason.Revoked) {
 			s.flag(reasonsFit, "stopping %s: %v", named.id, err)
 		}
-		return answerTo(err).isFinal() || errors.Is(err, reason.Forced), err
+		return s.noteStopAnswer(named, states, err), err
 	})
 	stopResolving()
 	racers.Wait()
 	for _, e := range s.stops {
 		s.finalCertificate(ctx, e)
+	}
+	s.repeatStops(ctx)
+}
+
+func (s *story) askToStop(ctx context.Context, named *carrier) ([]*apiv1.Revocation, error) {
+	request := &apiv1.RevokeCarrierRequest{Carrier: named.id, Reason: revokeReason, WaitMs: new(uint32(500))}
+	reply := &apiv1.RevokeResponse{}
+	err := s.askAuthority(ctx, "RevokeCarrier", request, reply)
+	if failure, ok := errors.AsType[*reason.Error](err); ok {
+		return failure.Revocations, err
+	}
+	return reply.Revocations, err
+}
+
+// noteStopAnswer reports whether the answer is final.
+func (s *story) noteStopAnswer(named *carrier, states []*apiv1.Revocation, err error) bool {
+	switch a := answerTo(err); {
+	case a > gotRevoked:
+		s.flag(reasonsFit, "stopping %s: %v", named.id, err)
+	case a.isFinal() || errors.Is(err, reason.Forced):
+		s.locked(func() { s.stopAnswers = append(s.stopAnswers, stopAnswer{named, now(), reason.Of(err), states}) })
+	default:
+		return false
+	}
+	return true
+}
+
+// stopLate comes after the last revoke. It repeats each stop, and names a carrier that something else has ended.
+func (s *story) stopLate(ctx context.Context) {
+	if carriers := s.allCarriers(); len(carriers) > 0 {
+		s.repeatStops(ctx, pick(s.random, carriers))
+	}
+}
+
+// repeatStops names some carriers that have ended, and again all that were named before.
+func (s *story) repeatStops(ctx context.Context, ended ...*carrier) {
+	s.locked(func() {
+		for _, a := range s.stopAnswers {
+			addOnce(&ended, a.named)
+		}
+	})
+	for _, named := range ended {
+		s.persist(ctx, "stopping "+named.id+" again", func() (bool, error) {
+			sent := now()
+			states, err := s.askToStop(ctx, named)
+			s.locked(func() {
+				for _, state := range states {
+					if e := s.revocationOf(state); e != nil {
+						e.noteState(sent, state)
+					}
+				}
+			})
+			return s.noteStopAnswer(named, states, err), err
+		})
 	}
 }
 

@@ -39,7 +39,7 @@ func (s *story) pump(ctx context.Context, stop <-chan struct{}, rate int) {
 	ticker := time.NewTicker(pumpTick)
 	defer ticker.Stop()
 	var shots []shot
-	request := &apiv1.CommitRequest{}
+	request, done := &apiv1.CommitRequest{}, func(error) { s.open.Done() }
 	for last, due := time.Now(), 0.0; ; {
 		select {
 		case <-stop:
@@ -58,15 +58,19 @@ func (s *story) pump(ctx context.Context, stop <-chan struct{}, rate int) {
 				}()
 				continue
 			}
-			next.fill(request)
-			sent := now()
-			s.client.CommitFunc(ctx, next.route.service, request, next.options,
-				func(reply *apiv1.CommitResponse, err error) {
-					s.note(next, sent, reply, err)
-					s.open.Done()
-				})
+			s.fire(ctx, next, request, done)
 		}
 	}
+}
+
+// fire does not wait for the answer. The request may be used again as soon as it returns.
+func (s *story) fire(ctx context.Context, t shot, request *apiv1.CommitRequest, done func(error)) {
+	sent := now()
+	s.clientFor(t).CommitFunc(ctx, t.route.service, t.fill(request), t.options,
+		func(reply *apiv1.CommitResponse, err error) {
+			s.note(t, sent, reply, err)
+			done(err)
+		})
 }
 
 func (t shot) fill(request *apiv1.CommitRequest) *apiv1.CommitRequest {

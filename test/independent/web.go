@@ -66,13 +66,13 @@ func (s *site) askAuthority(ctx context.Context, method string, request, reply p
 
 func (s *site) askWithKey(ctx context.Context, key, method string, request, reply proto.Message) error {
 	nodes := s.nodesOf(authority)
-	return s.post(ctx, nodes[rand.IntN(len(nodes))], key, "Authority/"+method, "", request, reply)
+	return s.post(ctx, s.orEdge(nodes[rand.IntN(len(nodes))], ""), key, "Authority/"+method, "", request, reply)
 }
 
 func (s *site) commitJSON(ctx context.Context, n *node, service string,
 	request *apiv1.CommitRequest) (*apiv1.CommitResponse, error) {
 	reply := &apiv1.CommitResponse{}
-	return reply, s.post(ctx, n, s.cluster.File.OperatorKey, "Sink/Commit", service, request, reply)
+	return reply, s.post(ctx, s.orEdge(n, service), s.cluster.File.OperatorKey, "Sink/Commit", service, request, reply)
 }
 
 func (s *site) ready(n *node) error {

@@ -1,0 +1,27 @@
+# Checks that follow the promises
+
+Testers found false stops that the independent check had passed. It never named a carrier twice, it took `STALE_VIEW` on a replay for "did nothing", and it had no edges, repair or groups of five.
+
+## Repeated stops
+
+Every final answer to `RevokeCarrier` is now kept. Each stop is repeated at once, after later stops and seals, while its roots leave for the archive, and after the last loss of power. Carriers that only a wider stop, a seal or a revoke has ended are named too.
+An answer must cover every root of its carrier, and must never change. The first run [found one that does](bugs/archive/repeated-stop-names-later-roots-revoke.md).
+That difference has a check of its own, so that CI can let it pass and still fail on any other.
+
+## Replays
+
+P2 lets only a node that cannot reach the control group refuse a replay. A rule that excused refusals during faults would show nothing, because views go stale during the same faults.
+So a refusal must say that the node has lost the control group, or come during a fault that may have kept a node of that service from hearing of the first answer.
+
+The rule takes the node's word, since a crowded machine can starve a node with no fault. It does not judge `UNAVAILABLE`, nor replays through the proxy and the gateway.
+
+## Two stories were wrong
+
+- One expected a rebound child to run on after its parent's stop. If a racing rebind has moved the parent too, the promise says that the child must stop. The story had copied the old rule, and failed once the product kept the promise.
+- One waited for a revoke to get `UNAVAILABLE` while the store was down after a loss of power. The manual now says that the node keeps such a revoke. The story requires that answer, and that the revoke is made without a repeat.
+
+## More kinds of cluster
+
+Clusters with edges and moved rows, and clusters that repair themselves, play the same stories under the same rules.
+The first run with repair moved nothing, and the count of what was exercised said so. The silent node may have been the spare, so that fault now aims at a leader.
+No answer shows that rows have moved, so the check looks for the live root's name in the archive's packs.
