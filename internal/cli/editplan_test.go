@@ -2,6 +2,8 @@ package cli_test
 
 import (
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/rootfence/rootfence/internal/core/access"
@@ -26,7 +28,12 @@ func (s *shift) oldCopy(age func(*config.Plan)) string {
 }
 
 func aCopyThatLacksAService(s *shift) {
-	file := s.oldCopy(func(plan *config.Plan) { delete(plan.Secrets.Signing, "crm") })
+	file := s.oldCopy(func(plan *config.Plan) {
+		delete(plan.Secrets.Signing, "crm")
+		plan.Nodes = slices.DeleteFunc(plan.Nodes, func(n *config.Placement) bool {
+			return strings.HasPrefix(n.Name, "crm-")
+		})
+	})
 	s.run("node", "add", "spare-0", "--like", "authority-0", "--port", "1000", "--cluster", file).ends(0)
 	s.run("node", "remove", "spare-0", "--cluster", file).ends(0, "erase its data")
 	s.run("rotate", "token", "add", "--cluster", file).ends(1, `"crm" runs with a key`)
