@@ -117,7 +117,8 @@ func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
 	digest := sha256.Sum256(effect.Payload)
 	effect.Payload, effect.PayloadDigest = q.rawParams, digest[:]
 	defer out.watch(g.guard, q.token)()
-	talk := &conversation{gateway: g, request: q, agentWaits: ctx}
+	talk := &conversation{gateway: g, request: q, agentWaits: ctx, hungUp: make(chan struct{})}
+	stayed := context.AfterFunc(ctx, func() { close(talk.hungUp) })
 	var arrived <-chan struct{}
 	if out.canStream {
 		talk.queue = newQueue()
@@ -150,6 +151,8 @@ func (g *Gateway) relay(ctx context.Context, out *responder, q *request) {
 			}
 		case r := <-ended:
 			defer r.large.Release()
+			stayed()
+			talk.end()
 			if out.canStream {
 				out.events(talk.queue.take())
 			}
@@ -183,14 +186,16 @@ type response struct {
 func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) response {
 	var first *answer
 	act := func(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
+		talk.attempt = attempt.ID
 		sent := talk.attach(q.forServer(attempt.ID), attempt.Fenced)
 		sent.HoldsRevoke = holdsRevoke(effect, attempt)
 		if q.method == callTool {
 			defer g.starts.begin(q)()
 		}
-		sent.StaysOpen = func(reply toolserver.Reply) bool {
+		sent.EndsInDoubt = effect.Read && attempt.Declarations.GetReadsHaveNoEffects()
+		sent.MayWorkOn = func(reply toolserver.Reply) bool {
 			seen := observe(q.method, reply)
-			whole := guard.Observation{Kind: seen.Kind, Status: seen.Status, Header: seen.Header, Read: effect.Read}
+			whole := guard.Observation{Kind: seen.Kind, Status: seen.Status, Header: seen.Header}
 			return guard.Classify(whole, attempt.Declarations).Holds
 		}
 		reply, route, err := g.send(ctx, q, sent)
@@ -212,9 +217,14 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 			reply = reply.Loaded()
 			reply.Response = reply.Response.With(mcpwire.Fields{"result": q.withNextRound(reply.Result())})
 		}
+		announced := announcedTask(reply.Result(), route)
 		first = newAnswer(reply, seen.Kind)
 		if seen.Kind == guard.Started {
-			if seen.ExternalRef = g.noteTask(first, attempt, effect.Voidable, route); seen.ExternalRef != "" {
+			seen.ExternalRef = g.noteTask(first, attempt, effect.Voidable, route)
+			if first.Omitted && announced.ID != "" {
+				seen.ExternalRef = withheldRef(announced)
+			}
+			if seen.ExternalRef != "" {
 				seen.Outlasts = traits.Job
 			}
 		}

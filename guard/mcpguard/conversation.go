@@ -6,11 +6,18 @@ import (
 	"crypto/rand"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
+	"github.com/rootfence/rootfence/internal/base/pause"
+	"github.com/rootfence/rootfence/reason"
 )
+
+// recheckInterval is how often the sink is asked about a response that it has turned away for now.
+const recheckInterval = 300 * time.Millisecond
 
 var logLevels = []string{"debug", "info", "notice", "warning", "error", "critical", "alert", "emergency"}
 
@@ -20,10 +27,25 @@ type conversation struct {
 	request *request
 	// agentWaits ends when the agent hangs up.
 	agentWaits context.Context
-	// fenced ends when the agent's root is.
+	// hungUp is closed if the agent leaves before it has the call's answer.
+	hungUp chan struct{}
+	// fenced ends when the root of the call's permit is. The carrier may have another.
 	fenced func() context.Context
+	// attempt is the id of the call's, or "".
+	attempt string
 	// queue is nil if the agent accepts no stream.
 	queue *queue
+
+	mu sync.Mutex
+	// over means that nothing more in the queue reaches the agent.
+	over bool
+}
+
+// end comes before the queue is read for the last time.
+func (c *conversation) end() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.over = true
 }
 
 func (c *conversation) attach(sent toolserver.Request, fenced func() context.Context) toolserver.Request {
@@ -61,37 +83,77 @@ func (c *conversation) withHandles(message mcpwire.Object) mcpwire.Object {
 }
 
 // ask passes a request for sampling or elicitation to the agent. If the agent gives no response, the server
-// gets an error at the fence, or in time to end the call, so that no agent can keep a permit open.
+// gets an error when the carrier has no root left, or in time to end the call, so no agent can keep a permit open.
 func (c *conversation) ask(ctx context.Context, question mcpwire.Object) mcpwire.Object {
 	g, id, responded := c.gateway, rand.Text(), make(chan mcpwire.Object, 1)
 	g.questions.Store(id, responded)
 	defer g.questions.Delete(id)
 	const unanswered, revoked = "the agent gave no response", "REVOKED: the agent's root is fenced"
-	fenced := c.fenced()
-	if fenced.Err() != nil {
-		return declined(revoked)
-	}
-	if !c.queue.put(c.withHandles(question).With(mcpwire.Fields{"id": id})) {
-		return declined(unanswered)
-	}
 	deadline, limited := ctx.Deadline()
 	if !limited {
 		deadline = time.Now().Add(g.timeout)
 	}
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(-g.timeout/4))
+	defer cancel()
+	defer context.AfterFunc(g.streaming, cancel)()
+	if token := c.request.token; token != "" {
+		if c.fenced().Err() != nil && guard.IsFenced(g.guard.CheckToken(ctx, token)) {
+			return declined(revoked)
+		}
+		var stop func()
+		ctx, stop = g.guard.Watch(ctx, token)
+		defer stop()
+	}
+	c.mu.Lock()
+	over := c.over
+	queued := !over && c.queue.put(c.withHandles(question).With(mcpwire.Fields{"id": id}))
+	c.mu.Unlock()
+	if over {
+		return nil
+	} else if !queued {
+		return declined(unanswered)
+	}
+	why := unanswered
 	select {
 	case response := <-responded:
-		if err := g.checkAuthority(c.agentWaits, c.request.token); err != nil {
-			return declined("the agent's response was refused: " + err.Error())
+		err := c.awaitAuthority(ctx)
+		if err == nil {
+			return wellFormed(response, question)
 		}
-		return wellFormed(response, question)
-	case <-fenced.Done():
-		return declined(revoked)
-	case <-time.After(time.Until(deadline) - g.timeout/4):
-	case <-c.agentWaits.Done():
-	case <-g.streaming.Done():
+		why = "the agent's response was refused: " + err.Error()
+	case <-c.hungUp:
 	case <-ctx.Done():
 	}
-	return declined(unanswered)
+	if guard.IsFenced(context.Cause(ctx)) {
+		why = revoked
+	}
+	return declined(why)
+}
+
+// awaitAuthority returns nil once the agent's response may go to the server. It waits out a refusal that may pass,
+// since the agent cannot give its response again.
+func (c *conversation) awaitAuthority(ctx context.Context) error {
+	for {
+		err := c.gateway.checkAuthority(ctx, c.request.token)
+		why := reason.Of(err)
+		if err == nil || why == reason.Suspended && c.holdsSuspension(ctx) {
+			return nil
+		}
+		if why != reason.Suspended && !why.Temporary() || !pause.For(ctx, recheckInterval) {
+			return err
+		}
+	}
+}
+
+// holdsSuspension reports that the permit of the call, or of its task, is open. No suspension has succeeded then.
+func (c *conversation) holdsSuspension(ctx context.Context) bool {
+	open, _ := c.gateway.tasks.sink.openAttempts(ctx)
+	for id, attempt := range open {
+		if id == c.attempt || c.request.task.ID != "" && taskOf(attempt).name() == c.request.task.name() {
+			return true
+		}
+	}
+	return false
 }
 
 // declined has a code that leaves no permit open, since a tool may end with the very error that it was given.

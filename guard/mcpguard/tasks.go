@@ -44,6 +44,17 @@ func externalRef(t toolserver.Task) string {
 	return externalref.WithPrivate(fmt.Sprintf("%.128s", url.PathEscape(t.ID)), string(mcpwire.Encode(t)))
 }
 
+// withheldRef is externalRef for a task whose announcement no agent may see. Its id could be a secret.
+func withheldRef(t toolserver.Task) string {
+	return externalref.WithPrivate("withheld", string(mcpwire.Encode(t)))
+}
+
+// announcedTask returns a task with no ID if the result announces none.
+func announcedTask(result mcpwire.Object, route toolserver.Route) toolserver.Task {
+	announced := result.AnnouncedTask()
+	return toolserver.Task{ID: announced.Text("taskId"), CreatedAt: announced.Text("createdAt"), Route: route}
+}
+
 // takesTask reports a call that MCP lets the server answer with a task, which would run on if that answer were lost.
 func (q *request) takesTask() bool {
 	extensions := q.meta.Object(mcpwire.MetaCapabilities).Object("extensions")
@@ -60,7 +71,7 @@ func taskOf(attempt guard.Attempt) task {
 // noteTask gives the task that an answer announces its handle, and returns its reference, or "" if there is none.
 func (g *Gateway) noteTask(a *answer, attempt guard.Attempt, voidable bool, route toolserver.Route) string {
 	announced := mcpwire.AsObject(a.Result).AnnouncedTask()
-	at := toolserver.Task{ID: announced.Text("taskId"), CreatedAt: announced.Text("createdAt"), Route: route}
+	at := announcedTask(mcpwire.AsObject(a.Result), route)
 	if at.ID == "" {
 		return ""
 	}
@@ -151,7 +162,7 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 	var err error
 	seen, ended := r.ended.Get(attempt.ID)
 	if !ended {
-		seen, err = r.observeTask(ctx, t, attempt.Awaited)
+		seen, err = r.observeTask(ctx, t, attempt.Awaited && !attempt.MayGoOn)
 	}
 	if errors.Is(err, errUndeclinable) {
 		// It can never end by itself. Nobody knows what it did before it asked.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A stdio server answers input_required, with a requestState that only its process can check. While the person thinks,
 other roots need processes. The call's second round must still run. With --control there is room for all."""
 
@@ -29,7 +29,8 @@ for line in sys.stdin:
 
 def body(rig):
     rig.cluster("tools")
-    flags = ["--lock-file", rig.path("lock"), "--max-processes", "3" if CONTROL else "2"]
+    limit = "1" if "--one-process" in sys.argv else "2"
+    flags = ["--lock-file", rig.path("lock"), "--max-processes", "3" if CONTROL else limit]
     gateway = rig.gateway(*flags, "--", sys.executable, rig.save("server.py", SERVER))
     buyer, *others = (
         Agent(gateway.url, rig.spawn(rig.root(r), "a")["token"], "2026-07-28", TASK_CLIENT) for r in "abc"

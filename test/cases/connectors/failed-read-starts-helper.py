@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A helper that a timed-out read starts must not act after the revoke is acknowledged.
 
 A declared read outlasts --timeout, and then starts a helper. A rebound sibling keeps the root's process alive.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An agent makes calls side by side in one MCP session. One tool asks for a confirmation, with the official SDK's
 elicitInput, and the other calls end while the person thinks. The person's "accept" must reach the tool.
 

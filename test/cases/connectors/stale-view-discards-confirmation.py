@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A person confirms a running MCP call while the authority is paused for 5 s. Nothing is revoked or suspended, so the
 tool must get that answer, or a repeat of the call must ask again. With --control the answer comes after the pause."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A call that is under way must run to its end under a suspension, or at least work with its key after the resume.
 
 A tool at a URL, with sessions, asks for a confirmation. The root is suspended meanwhile, and the agent accepts.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A task's permit must end with the task, even if the gateway withheld the answer that announced it.
 
 The authority's nodes are paused for 20 s while a call is under way at a server's URL. With --control they are not.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rootfence/rootfence/guard/internal/gate"
@@ -31,11 +32,13 @@ type Request struct {
 	Attempt string
 	// HoldsRevoke means that a revoke waits for this call, and so must wait for the helpers that it leaves.
 	HoldsRevoke bool
-	// StaysOpen reports an answer that leaves the call's permit open. It is needed with HoldsRevoke.
-	StaysOpen func(Reply) bool
+	// MayWorkOn reports an answer after which the server may still be at work. It is needed with HoldsRevoke.
+	MayWorkOn func(Reply) bool
+	// EndsInDoubt means that the call's permit ends even after such an answer, or none.
+	EndsInDoubt bool
 	// Vouch returns nil if a process has given the task's id to no other call. It is needed with CallAboutTask.
 	Vouch func(context.Context) error
-	// Confirm is called once there is a session. If it fails, the request is not sent. It may be nil.
+	// Confirm is called once there is a connection. If it fails, the request is not sent. It may be nil.
 	Confirm func(context.Context) error
 	// own means that the answer is for the gateway, which reads it whole.
 	own bool
@@ -48,6 +51,7 @@ type Request struct {
 	// Fenced returns a context that ends at a fence on the agent's root. It may be nil.
 	Fenced func() context.Context
 	// Ask returns the agent's response to a request that the server makes during this call. It may be nil.
+	// It returns nil if the call has ended before the agent could be asked.
 	Ask func(context.Context, mcpwire.Object) mcpwire.Object
 }
 
@@ -75,8 +79,26 @@ type call struct {
 	Request
 	// progressToken is the agent's own. The server gets the call's id in its place, since agents' tokens collide.
 	progressToken json.RawMessage
-	life          context.Context
-	asking        sync.WaitGroup
+	// deadline is zero if it has none.
+	deadline time.Time
+	// inquiries are those that may be this call's. They need the conn's lock.
+	inquiries []*inquiry
+}
+
+// inquiry is a request of the server that an agent has been asked. It lasts while a call that may have made it does.
+type inquiry struct {
+	calls atomic.Int32
+	end   context.CancelFunc
+	// responded is closed once the server has been sent the response.
+	responded chan struct{}
+}
+
+// leave ends the inquiry if this is its last call, so that no response reaches the server without a permit.
+func (q *inquiry) leave() {
+	if q.calls.Add(-1) == 0 {
+		q.end()
+		<-q.responded
+	}
 }
 
 // newID returns an id that JavaScript can hold and no agent can guess. An agent
@@ -100,14 +122,9 @@ func (c *conn) header() http.Header {
 
 // call sends a request once. It returns after the last of the agent's responses has been passed on.
 func (c *conn) call(ctx context.Context, request Request) (Reply, error) {
-	if request.Confirm != nil {
-		if err := request.Confirm(ctx); err != nil {
-			return Reply{}, err
-		}
-	}
 	id := newID()
-	life, end := context.WithCancel(ctx)
-	running := &call{Request: request, life: life}
+	running := &call{Request: request}
+	running.deadline, _ = ctx.Deadline()
 	message, header := c.prepare(running, id)
 	c.mu.Lock()
 	if c.calls == nil {
@@ -117,16 +134,18 @@ func (c *conn) call(ctx context.Context, request Request) (Reply, error) {
 	c.mu.Unlock()
 
 	related := func(message mcpwire.Object) { c.dispatch(message, running) }
-	reply, err := c.transport.exchange(ctx, request.root, message, header, related)
+	reply, err := c.transport.exchange(ctx, request.root, message, header, related, request.Confirm)
 	if request.own {
 		reply = reply.Loaded()
 	}
 
 	c.mu.Lock()
 	delete(c.calls, string(id))
+	inquiries := running.inquiries
 	c.mu.Unlock()
-	end()
-	running.asking.Wait()
+	for _, q := range inquiries {
+		q.leave()
+	}
 	reply.looked = string(reply.Response["id"]) == string(id)
 	return reply, err
 }
@@ -184,7 +203,7 @@ func (c *conn) dispatch(message mcpwire.Object, owner *call) {
 	method, params := message.Method(), message.Object("params")
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if owner == nil {
+	if owner == nil && !message.IsRequest() {
 		owner = c.ownerOf(params)
 	}
 	_, listChanged := mcpwire.ListChanges[method]
@@ -222,6 +241,25 @@ func (running *call) notify(message mcpwire.Object) {
 	}
 }
 
+// askThroughAny passes over the calls whose streams have ended before they could carry the request.
+func askThroughAny(ctx context.Context, calls []*call, request mcpwire.Object) mcpwire.Object {
+	for _, running := range calls {
+		if response := running.ask(ctx, request); response != nil {
+			return response
+		}
+	}
+	return mcpwire.Failure(mcpwire.CodeInvalidRequest, "the agent's calls have ended", nil)
+}
+
+func (running *call) ask(ctx context.Context, request mcpwire.Object) mcpwire.Object {
+	if !running.deadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, running.deadline)
+		defer cancel()
+	}
+	return running.Ask(ctx, request)
+}
+
 // answer responds to a request of the server. Only a call under way can pass one
 // to its agent, so that nothing of the agent's reaches the server without a permit.
 func (c *conn) answer(request mcpwire.Object, owner *call) {
@@ -233,11 +271,26 @@ func (c *conn) answer(request mcpwire.Object, owner *call) {
 	}
 	method := request.Method()
 	forAgent := slices.Contains([]string{"sampling/createMessage", "elicitation/create"}, method)
+	askers := []*call{owner}
+	if owner == nil {
+		// On the session's own stream, nothing says which call asks.
+		askers = slices.Collect(maps.Values(c.calls))
+	}
+	askers = slices.DeleteFunc(askers, func(running *call) bool { return running.Ask == nil })
 	switch {
 	case method == "ping":
 		go respond(mcpwire.Success(mcpwire.Fields{}))
-	case forAgent && c.private && owner != nil && owner.Ask != nil:
-		owner.asking.Go(func() { respond(owner.Ask(owner.life, request)) })
+	case forAgent && c.private && len(askers) > 0:
+		life, end := context.WithCancel(context.Background())
+		q := &inquiry{end: end, responded: make(chan struct{})}
+		for _, running := range askers {
+			q.calls.Add(1)
+			running.inquiries = append(running.inquiries, q)
+		}
+		go func() {
+			defer close(q.responded)
+			respond(askThroughAny(life, askers, request))
+		}()
 	default:
 		go respond(mcpwire.Failure(mcpwire.CodeMethodNotFound, "the gateway has no agent to pass this request to", nil))
 	}

@@ -37,6 +37,13 @@ type endpoint struct {
 }
 
 func (e *endpoint) do(ctx context.Context, method string, body []byte, header http.Header) (*http.Response, error) {
+	return e.doIf(ctx, method, body, header, nil)
+}
+
+// doIf is do with a last check, which may be nil. The check follows the dial, since that can take many seconds.
+func (e *endpoint) doIf(
+	ctx context.Context, method string, body []byte, header http.Header, confirm func(context.Context) error,
+) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, e.upstream.URL.String(), bytes.NewReader(body))
 	if err != nil {
 		return nil, ErrNotSent
@@ -52,7 +59,12 @@ func (e *endpoint) do(ctx context.Context, method string, body []byte, header ht
 		request.Header.Set("Content-Type", "application/json")
 	}
 	maps.Copy(request.Header, header)
-	response, err := upstream.RoundTrip(request)
+	response, err := upstream.RoundTripIf(request, func() error {
+		if confirm != nil && confirm(ctx) != nil {
+			return outbound.ErrNotSent
+		}
+		return nil
+	})
 	switch {
 	case errors.Is(err, outbound.ErrNotSent):
 		return nil, ErrNotSent
@@ -75,6 +87,7 @@ func answers(message, request mcpwire.Object) bool {
 
 func (e *endpoint) exchange(
 	ctx context.Context, root ident.Slot, request mcpwire.Object, header http.Header, related func(mcpwire.Object),
+	confirm func(context.Context) error,
 ) (Reply, error) {
 	if ctx.Err() != nil {
 		return Reply{}, ErrNotSent
@@ -83,7 +96,7 @@ func (e *endpoint) exchange(
 	posting, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, hangUp)()
 	//nolint:bodyclose // drain closes it.
-	response, err := e.do(posting, http.MethodPost, mcpwire.Encode(request), header)
+	response, err := e.doIf(posting, http.MethodPost, mcpwire.Encode(request), header, confirm)
 	if err != nil {
 		hangUp()
 		return Reply{}, err

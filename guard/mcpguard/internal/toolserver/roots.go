@@ -32,6 +32,8 @@ type rootProcess struct {
 	shared bool
 	// ownTools means that it has announced a change to its tools.
 	ownTools atomic.Bool
+	// lastingSpares has the carriers with a spare that stays open until the process ends.
+	lastingSpares sync.Map
 
 	// The table's lock guards the rest.
 	users    int
@@ -40,6 +42,8 @@ type rootProcess struct {
 	leaving int
 	// mayWork means that a task or a call with no result may still run in it.
 	mayWork bool
+	// askedAt is when it last answered input_required.
+	askedAt time.Time
 	// tasks has the ids of those that may run, as long as the server has not called them failed or cancelled.
 	tasks map[string]bool
 	// tokens has the carriers that have used it and are not known to be revoked.
@@ -122,6 +126,11 @@ func (t *rootProcesses) call(ctx context.Context, client Client, request Request
 	}
 	c := p.link.own()
 	reply, err = c.call(ctx, request)
+	if reply.Result().AsksForInput() {
+		t.mu.Lock()
+		p.askedAt = time.Now()
+		t.mu.Unlock()
+	}
 	announced := reply.Result().AnnouncedTask()
 	mayWork, task = reply.Result() == nil || announced != nil, announced.Text("taskId")
 	return reply, Route{Version: c.version, Run: p.link.run}, err
@@ -240,6 +249,8 @@ const (
 	keepsState need = iota
 	// inDoubt had a call or a task that ended with no result. The process has nothing more to say of it.
 	inDoubt
+	// betweenRounds has asked for input, and may be the only one that can take the call's next round.
+	betweenRounds
 	// busy has a call or a task, whose outcome only it can tell. That goes for a revoked root's too.
 	busy
 )
@@ -248,6 +259,8 @@ func (p *rootProcess) need() need {
 	switch {
 	case p.users > 0, len(p.tasks) > 0:
 		return busy
+	case time.Since(p.askedAt) < maxSessionIdle:
+		return betweenRounds
 	case p.mayWork:
 		return inDoubt
 	}
@@ -401,7 +414,7 @@ func (t *rootProcesses) dropIfOver(p *rootProcess) {
 		p.mayWork = false
 		clear(p.tasks)
 	}
-	if len(p.tokens) == 0 && p.need() <= inDoubt {
+	if len(p.tokens) == 0 && p.need() != busy {
 		// What it has left running must not go on working for a revoked root.
 		p.link.process.command.Hurry()
 		t.drop(p)

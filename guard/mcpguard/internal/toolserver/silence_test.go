@@ -37,7 +37,7 @@ func TestACallThatTimedOutEnds(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			call := mcpwire.Notification("tools/call", nil).With(mcpwire.Fields{"id": newID()})
-			_, err = p.exchange(ctx, 0, call, http.Header{gate.AttemptHeader: {"1"}}, nil)
+			_, err = p.exchange(ctx, 0, call, http.Header{gate.AttemptHeader: {"1"}}, nil, nil)
 			if !errors.Is(err, ErrNoAnswer) || p.hasEnded() != c.isEnded {
 				t.Errorf("got %v, and the server has ended: %v", err, p.hasEnded())
 			}

@@ -90,7 +90,7 @@ func (t *rootProcesses) handOver(p *rootProcess, client Client, fenced Fence, is
 	return NoHelpersCame
 }
 
-// afterlife is why a call's permit stays open once the gateway is done with the request.
+// afterlife is why a call's spare stays open once the gateway is done with the request.
 type afterlife int
 
 const (
@@ -98,12 +98,14 @@ const (
 	asTask afterlife = iota
 	// asDoubt is for one that got no answer, or an error after which the tool may work on and start a helper.
 	asDoubt
+	// asEndedDoubt is asDoubt for a read whose own permit a declaration ends, which says nothing of its helpers.
+	asEndedDoubt
 )
 
 // spare is the one for a call. It lasts until that call's permit has ended, or has seen to the helpers itself.
 type spare struct {
 	attempt string
-	// staysOpen gets one value, if the call's permit does.
+	// staysOpen gets one value, if the server may work on.
 	staysOpen chan afterlife
 	// released is closed once the call's own permit has seen to the helpers, and ended once the spare is settled.
 	released, ended chan struct{}
@@ -151,6 +153,8 @@ func (t *rootProcesses) afterCall(
 	case s == nil:
 	case isTask:
 		s.staysOpen <- asTask
+	case request.isInDoubt(reply, err) && request.EndsInDoubt:
+		s.staysOpen <- asEndedDoubt
 	case request.isInDoubt(reply, err):
 		s.staysOpen <- asDoubt
 	default:
@@ -162,7 +166,7 @@ func (t *rootProcesses) afterCall(
 // isInDoubt is false once the process is gone and has left helpers, for which the call's own permit stays open.
 func (r Request) isInDoubt(reply Reply, err error) bool {
 	if err == nil {
-		return r.StaysOpen(reply)
+		return r.MayWorkOn(reply)
 	}
 	return errors.Is(err, ErrNoAnswer) && !errors.Is(err, ErrHelpersLeft)
 }
@@ -177,6 +181,9 @@ func (t *rootProcesses) outlastCall(p *rootProcess, client Client, s *spare, fen
 		case <-p.life.Done():
 			return t.handOver(p, client, fence, false)
 		case why = <-s.staysOpen:
+			if why == asEndedDoubt {
+				return t.outlastProcess(p, client, fence)
+			}
 		case call := <-listed:
 			if call == PermitEnded {
 				return t.handOver(p, client, fence, false)
@@ -195,6 +202,26 @@ func (t *rootProcesses) outlastCall(p *rootProcess, client Client, s *spare, fen
 			}
 		})
 	}
+}
+
+// outlastProcess is the work of a spare whose request nobody will ever call finished. Only the end of the process
+// proves that no helper can come, so a fence kills it. One such spare serves all of a carrier's requests.
+func (t *rootProcesses) outlastProcess(p *rootProcess, client Client, fence Fence) HoldEnd {
+	if _, served := p.lastingSpares.LoadOrStore(client.Carrier, struct{}{}); served {
+		return NoHelpersCame
+	}
+	select {
+	case <-fence().Done():
+	case <-p.life.Done():
+	}
+	// The carrier may go on under another root, where it needs a spare of its own.
+	p.lastingSpares.Delete(client.Carrier)
+	sawHelpers := p.life.Err() == nil && p.link.process.command.HasHelpers()
+	if !p.shared && p.life.Err() == nil {
+		t.kill(p)
+	}
+	<-p.life.Done()
+	return t.handOver(p, client, fence, sawHelpers)
 }
 
 func (t *rootProcesses) isQuiet(p *rootProcess) bool {

@@ -163,7 +163,11 @@ func (p *process) hasEnded() bool {
 
 func (p *process) exchange(
 	ctx context.Context, root ident.Slot, request mcpwire.Object, header http.Header, _ func(mcpwire.Object),
+	confirm func(context.Context) error,
 ) (Reply, error) {
+	if confirm != nil && confirm(ctx) != nil {
+		return Reply{}, ErrNotSent
+	}
 	id, answered := string(request["id"]), make(chan Reply, 1)
 	p.waiting.Store(id, answered)
 	defer p.waiting.Delete(id)
@@ -213,7 +217,7 @@ func (p *process) pingUntilAnswered(ctx context.Context, answered func()) {
 	for wait := pingInterval; ctx.Err() == nil; wait = min(2*wait, p.patience) {
 		go func() {
 			ping := mcpwire.Notification("ping", nil).With(mcpwire.Fields{"id": newID()})
-			if pong, err := p.exchange(ctx, 0, ping, nil, nil); err == nil {
+			if pong, err := p.exchange(ctx, 0, ping, nil, nil, nil); err == nil {
 				pong.Text.Release()
 				answered()
 			}

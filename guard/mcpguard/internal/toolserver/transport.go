@@ -77,8 +77,10 @@ func ownMessage(text mcpwire.Text) mcpwire.Object {
 type transport interface {
 	// exchange sends a request and waits for its answer. related gets the messages that are known to belong to it.
 	// A large answer takes its room from the root. The error is ErrNotSent or ErrNoAnswer.
+	// confirm is the Request's, and may be nil.
 	exchange(
 		ctx context.Context, root ident.Slot, request mcpwire.Object, header http.Header, related func(mcpwire.Object),
+		confirm func(context.Context) error,
 	) (Reply, error)
 	// send sends a notification or a response.
 	send(ctx context.Context, message mcpwire.Object, header http.Header) error
