@@ -58,6 +58,8 @@ export class Task {
   readonly #resumable: ReadonlyMap<string, { number: number; input: unknown }>;
   /** How many graphs its attempts have started. LangGraph tells their checkpoints apart by that number. */
   readonly #started: { count: number };
+  /** By their names, the numbers that its graphs had when they were first started. */
+  readonly #firsts: Map<string, number>;
   readonly #named = new Map<number, number>();
   readonly #steps = new Map<string, Work>();
 
@@ -69,6 +71,7 @@ export class Task {
     earlier?: Task,
   ) {
     this.#resumable = earlier ? earlier.#unfinished : new Map();
+    this.#firsts = earlier ? earlier.#firsts : new Map();
     this.#started = earlier ? earlier.#started : { count: 0 };
     this.hasSteps = graph.isSaved;
   }
@@ -104,7 +107,10 @@ export class Task {
     const failed = this.#resumable.get(names.join("|"));
     const number = failed && isDeepStrictEqual(failed.input, input) ? failed.number : this.#started.count++;
     this.#unfinished.set(names.join("|"), { number, input });
-    return { task: this, number, names, namespace: numbered([this.namespace], number).join("|") };
+    const first = this.#firsts.get(names.join("|")) ?? number;
+    this.#firsts.set(names.join("|"), first);
+    const namespace = numbered([this.namespace], number).join("|");
+    return { task: this, number, names, namespace, beginsAnew: number !== first };
   }
 
   endGraph({ names }: Start): void {
@@ -118,6 +124,8 @@ interface Start {
   number: number;
   namespace: string;
   names: string[];
+  /** A retry has started it anew. It may have another input, as if its state had been edited. */
+  beginsAnew: boolean;
 }
 
 /** One invocation of a graph. Its fields are private, since LangGraph's config, which holds it, may be printed. */
@@ -142,7 +150,7 @@ export class Graph {
 
   private constructor(compiled: Compiled, { configurable = {}, signal }: RunnableConfig, start: Start | undefined) {
     const { task: parent, names = outsideNames({ configurable }) ?? [], namespace = "" } = start ?? {};
-    this.#isEdited = parent?.isEdited ?? false;
+    this.#isEdited = Boolean(parent?.isEdited || start?.beginsAnew);
     if (parent) this.#savedAt = parent.graph.isSaved ? parent.names : parent.graph.#savedAt;
     this.#answered = parent ? parent.graph.#answered : [];
     const { checkpointer } = compiled;

@@ -31,7 +31,7 @@ export interface Settings {
 export class Work {
   /** For adapters. */
   readonly places: Places;
-  /** For adapters: a person has changed its input, so a write that differs from an earlier attempt's is new. */
+  /** For adapters: its input may have changed, so a write that differs from an earlier attempt's is new. */
   isEdited = false;
   readonly #settings: Settings;
   readonly #branch: Branch;

@@ -49,6 +49,8 @@ class Task:
         """Whether `current` gives it a step of its own, and one for each of its tool calls."""
         self._namespace = namespace
         self._started: Iterator[int] = earlier._started if earlier else itertools.count()
+        # By their names, the numbers that its graphs had when they were first started.
+        self._firsts: dict[tuple[str, ...], int] = earlier._firsts if earlier else {}
         self._named: dict[tuple[str, ...], Iterator[int]] = {}
         self.unfinished: dict[tuple[str, ...], tuple[int, object]] = {}
         """By their names, the number and the input of its graphs that have not reached their end."""
@@ -84,7 +86,12 @@ class Task:
         failed = self._resumable.get(tuple(names))
         number = failed[0] if failed and _is_same(failed[1], input) else next(self._started)
         self.unfinished[tuple(names)] = number, input
+        self._firsts.setdefault(tuple(names), number)
         return number, "|".join(_numbered([self._namespace], number)), names
+
+    def begins_anew(self, number: int, names: list[str]) -> bool:
+        """Such a graph may have another input, as if its state had been edited."""
+        return self._firsts.get(tuple(names), number) != number
 
 
 class Graph:
@@ -109,7 +116,7 @@ class Graph:
             names = starter.name_graph("detached")
         elif not starter:
             names = _outside_place()[1:]
-        self._is_edited = bool(starter and starter.is_edited)
+        self._is_edited = bool(starter and (starter.is_edited or starter.begins_anew(number, names)))
         # The place of the nearest task above it that has a checkpoint, which is where a retry may resume.
         self._saved_at: list[str] = []
         if starter:

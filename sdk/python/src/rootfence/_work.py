@@ -44,7 +44,7 @@ class Work:
         self.places = places or Places()
         """For adapters."""
         self.is_edited = False
-        """For adapters: a person has changed its input, so a write that differs from an earlier attempt's is new."""
+        """For adapters: its input may have changed, so a write that differs from an earlier attempt's is new."""
         self._proxies = proxies
         self._diverged = False
 
