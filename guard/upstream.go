@@ -93,7 +93,7 @@ type Result struct {
 	// Status is the answer's HTTP status or JSON-RPC error code, which the owner may have declared final.
 	// 0 is no status. If your client reports a lost answer so, return an error.
 	Status int
-	// Header is the answer's. It is needed only if the owner has declared a --not-sent-header, and is not kept.
+	// Header is the answer's. It counts for Retry-After and a declared --not-sent-header, and is not kept.
 	Header http.Header
 	// Outlasts is for rootfence's own adapters: the work that ExternalRef names, and that goes on.
 	Outlasts traits.Outlasts
@@ -102,7 +102,7 @@ type Result struct {
 // AnswerKind returns Kind. If that is empty it returns the kind of Status, or Done if there is no status.
 func (r Result) AnswerKind() Kind {
 	if r.Kind == "" && r.Status != 0 {
-		return KindOfStatus(r.Status)
+		return KindOfAnswer(r.Status, r.Header)
 	}
 	return cmp.Or(r.Kind, Done)
 }

@@ -10,4 +10,4 @@ Found by a tester of the clients. The retry got `refused`, and did not act.
 
 **Cost.** None.
 
-**Test.** `test/cases/adapters/guard-makes-rate-limit-final.py`.
+**Test.** `test/cases/adapters/guard-makes-rate-limit-final.py`, and `TestAResultThatAsksForARetryIsNoRefusal` for Go.
