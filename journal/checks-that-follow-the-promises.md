@@ -23,5 +23,6 @@ The rule takes the node's word, since a crowded machine can starve a node with n
 ## More kinds of cluster
 
 Clusters with edges and moved rows, and clusters that repair themselves, play the same stories under the same rules.
-The first run with repair moved nothing, and the count of what was exercised said so. The silent node may have been the spare, so that fault now aims at a leader.
+Repair moved replicas in the shared layout. In the colocated layout, with seed 3, the check saw no move within 30 s of silence.
+We guessed that the silent node was the spare, and aimed that fault at a leader, but the result was the same. The cause is not known.
 No answer shows that rows have moved, so the check looks for the live root's name in the archive's packs.
