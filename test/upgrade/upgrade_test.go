@@ -86,7 +86,7 @@ func takeOver(t *testing.T, r release, end string) {
 	// These roots are not one incident, so the status is 3, whether or not the map's version has risen.
 	said, err := s.Run("verify", "after.zip", "--trust", "trust.json")
 	if !strings.Contains(said, fmt.Sprintf("%d of %[1]d quiescent", len(certified))) ||
-		err == nil || strings.Contains(said, "NOT checked") {
+		!exitedWith3(err) || strings.Contains(said, "NOT checked") {
 		t.Errorf("verify says: %s", said)
 	}
 
@@ -106,6 +106,11 @@ func takeOver(t *testing.T, r release, end string) {
 	}
 }
 
+func exitedWith3(err error) bool {
+	exit, failed := errors.AsType[*exec.ExitError](err)
+	return failed && exit.ExitCode() == 3
+}
+
 // verifyOldBundle wants a valid bundle, once the fields that version 1 did not sign are gone.
 func (s *site) verifyOldBundle(name string, r release) {
 	s.t.Helper()
@@ -116,8 +121,7 @@ func (s *site) verifyOldBundle(name string, r release) {
 		covers = "a list chosen by"
 	}
 	check := func(said string, err error, partly bool) {
-		exit, failed := errors.AsType[*exec.ExitError](err)
-		if !failed || exit.ExitCode() != 3 || !strings.Contains(said, covers) ||
+		if !exitedWith3(err) || !strings.Contains(said, covers) ||
 			!strings.Contains(said, "2 of 2 quiescent") || strings.Contains(said, "NOT checked") != partly {
 			s.t.Errorf("verify says: %s (%v)", said, err)
 		}

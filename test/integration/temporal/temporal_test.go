@@ -79,8 +79,11 @@ func (r *rig) runScenario(name string, scenario func(*rig)) {
 	r.failures.Store(name, fmt.Sprintf("%s (%s)", how, time.Since(began).Round(time.Second)))
 }
 
+// resumeProbe ends the line of the carrier that a wait leaves if the resume comes between its read and its spawn.
+const resumeProbe = "/act/resumed 0"
+
 // wantTree revokes a root, and compares its certificate with lines of "PARENTS/NAME EFFECTS". An activity's name is
-// shortened to its type.
+// shortened to its type. A wanted resumeProbe may be absent.
 func (r *rig) wantTree(root string, want ...string) {
 	r.Helper()
 	r.Acknowledge(root)
@@ -91,10 +94,9 @@ func (r *rig) wantTree(root string, want ...string) {
 		paths[c.ID] = paths[c.Parent] + "/" + name[:min(len(name), 7)]
 		got = append(got, fmt.Sprint(paths[c.ID], " ", c.Accepted))
 	}
-	// A wait leaves a probe only if the resume comes between its read and its spawn.
-	if i := slices.IndexFunc(got, func(line string) bool { return strings.HasSuffix(line, "/act/resumed 0") }); i >= 0 {
-		got = slices.Delete(got, i, i+1)
-	}
+	want = slices.DeleteFunc(want, func(line string) bool {
+		return strings.HasSuffix(line, resumeProbe) && !slices.Contains(got, line)
+	})
 	slices.Sort(got)
 	if slices.Sort(want); !slices.Equal(got, want) || cert.Verdict != certificate.VerdictQuiescent {
 		r.Fatalf("the certificate is %s, with %q; want %q", cert.Verdict, got, want)
@@ -196,7 +198,8 @@ func suspended(r *rig) {
 	r.resume("suspended")
 	r.wantResults(remote, fresh)
 	r.wantResults(local, fresh)
-	r.wantTree("suspended", "/remote 0", "/remote/act 1", "/local 0", "/local/act 1", "/dropped 0")
+	r.wantTree("suspended",
+		"/remote 0", "/remote/act 1", "/remote"+resumeProbe, "/local 0", "/local/act 1", "/dropped 0")
 }
 
 // longSuspension outlasts the short pauses of three children's starts, and those of two local activities, one of which
@@ -258,7 +261,7 @@ func suspendedMidway(r *rig) {
 		filed = r.effects("paused")
 		r.untilWaiting("paused", 1)
 	}
-	r.wantTree("paused", "/paused 0", fmt.Sprint("/paused/act ", filed))
+	r.wantTree("paused", "/paused 0", fmt.Sprint("/paused/act ", filed), "/paused"+resumeProbe)
 	r.wantRevoked(run)
 }
 
