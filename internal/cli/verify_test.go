@@ -114,6 +114,15 @@ func TestVerifyCommand(t *testing.T) {
 	}
 }
 
+func TestALostRootsSealsAreNotSaidToSettleItsCarriers(t *testing.T) {
+	lost := &certificate.Certificate{Final: true, Incomplete: &certificate.Incomplete{}}
+	var out strings.Builder
+	must.Do(t, (&verifyResult{Certificate: lost, SealsChecked: true}).writeText(&out, false))
+	if said := out.String(); strings.Contains(said, "settle every") || !strings.Contains(said, "may be indeterminate") {
+		t.Errorf("verify says:\n%s", said)
+	}
+}
+
 func TestNoEditOfAFirstFormatRowPasses(t *testing.T) {
 	const v = certificateVectors
 	wants := func(status int, export string, more ...string) {

@@ -19,7 +19,9 @@ func (r *verifyResult) writeText(out io.Writer, tree bool) error {
 	if r.Ledger != nil {
 		writeVerifyLine(out, "export", "%s", describeLedger(*r.Ledger))
 	}
-	if r.SealsChecked {
+	if r.SealsChecked && r.Certificate.Incomplete != nil {
+		writeVerifyLine(out, "sealed", "the seals' certificates list every sealed carrier; some may be indeterminate")
+	} else if r.SealsChecked {
 		writeVerifyLine(out, "sealed", "the seals' certificates settle every sealed carrier")
 	}
 	switch {
