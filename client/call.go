@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/intake"
@@ -46,8 +45,6 @@ type call struct {
 	done func(answer []byte, err error)
 	// A forwarded call has a ticket in place of done.
 	ticket intake.Ticket
-	// home is the slot of a forwarded call's root.
-	home ident.Slot
 	// named is the service that its frame must name, if its token could mean another.
 	named string
 	// awaited says that a goroutine is blocked on the call.

@@ -51,7 +51,6 @@ type link struct {
 	weight, credit int
 	sender
 	silence
-	lag
 }
 
 // startLink returns nil if the client is closed.
@@ -162,15 +161,8 @@ func (l *link) add(c *call) bool {
 		l.mu.Unlock()
 		c.conclude(nil, errNoCredit)
 		return true
-	case !l.passesLag(c):
-		l.mu.Unlock()
-		c.conclude(nil, errNodeLags)
-		return true
 	default:
 		l.weight += weight
-	}
-	if c.isForwardedWork() {
-		l.newWork.Raise(uint64(c.home))
 	}
 	for l.lastID++; l.lastID == 0 || l.calls[l.lastID] != nil; {
 		l.lastID++
@@ -191,9 +183,6 @@ func (l *link) remove(id uint32) *call {
 	c := l.calls[id]
 	if c != nil {
 		delete(l.calls, id)
-		if c.isForwardedWork() {
-			l.newWork.Lower(uint64(c.home))
-		}
 		if l.weight -= c.weight(); l.state == draining && len(l.calls) == 0 {
 			l.hangUp(errUnused)
 		}
@@ -242,7 +231,6 @@ func (l *link) receive(f framing.Frame, out []answered) ([]answered, error) {
 		l.credit = max(int(f.Tag), 1)
 	case framing.Pong:
 		l.pong(l.port.client.now())
-		l.caughtUp()
 		l.port.silentEnds.Store(0)
 	case framing.GoingAway:
 		l.drain(len(l.calls) > 0)
@@ -266,7 +254,7 @@ func followHints(answers []answered, hints map[uint32]uint64) {
 
 // hear notes a sign of life. It needs the mutex.
 func (l *link) hear() {
-	l.quiet, l.heardAtAge = 0, l.pingAge
+	l.quiet = 0
 	l.arrived.Store(false)
 	if l.state == serving && l.port.failed.Load() {
 		l.port.failed.Store(false)
@@ -280,7 +268,6 @@ func (l *link) sweep(now instant) (busy bool) {
 		why  string
 	}
 	var out []leaving
-	var stale []*call
 	l.mu.Lock()
 	if len(l.calls) == 0 {
 		l.queue = nil
@@ -293,9 +280,7 @@ func (l *link) sweep(now instant) (busy bool) {
 		if l.state == draining && c.sentAt == 0 {
 			why = cmp.Or(why, "the server began to stop")
 		}
-		if why == "" && l.isStale(c, now) {
-			stale = append(stale, l.remove(id))
-		} else if why == "" {
+		if why == "" {
 			c.group.noteWait(c, now, silent)
 		} else if out = append(out, leaving{l.remove(id), why}); c.unary != nil && c.sentAt != 0 {
 			l.control = framing.Append(l.control, framing.Cancel, id, nil)
@@ -305,13 +290,10 @@ func (l *link) sweep(now instant) (busy bool) {
 			l.mu.Lock() //nolint:gocritic,staticcheck // It lets others in.
 		}
 	}
-	if len(out)+len(stale) > 0 {
+	if len(out) > 0 {
 		l.queue = slices.DeleteFunc(l.queue, func(id uint32) bool { return l.calls[id] == nil })
 	}
 	l.sendAndUnlock(withNextBatch)
-	for _, c := range stale {
-		c.conclude(nil, errNodeLags)
-	}
 	for _, o := range out {
 		if c := o.call; c.sentAt == 0 && !c.ended(now) {
 			c.dispatch()

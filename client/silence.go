@@ -55,10 +55,7 @@ func (l *link) listen(now instant) (silent bool) {
 	if l.arrived.Swap(false) {
 		l.quiet = 0
 	}
-	if l.pingedAt != 0 {
-		l.pingAge++
-	}
-	if l.quiet++; (l.quiet >= pingTicks || l.measuresLag()) && l.pingedAt == 0 && l.wire != nil {
+	if l.quiet++; l.quiet >= pingTicks && l.pingedAt == 0 && l.wire != nil {
 		l.pingedAt, l.control = now, framing.Append(l.control, framing.Ping, 0, nil)
 	}
 	p, quiet := l.port, l.quiet
