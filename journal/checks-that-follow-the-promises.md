@@ -15,10 +15,9 @@ So a refusal must say that the node has lost the control group, or come during a
 
 The rule takes the node's word, since a crowded machine can starve a node with no fault. It does not judge `UNAVAILABLE`, nor replays through the proxy and the gateway.
 
-## Two stories were wrong
+## A story was wrong
 
-- One expected a rebound child to run on after its parent's stop. If a racing rebind has moved the parent too, the promise says that the child must stop. The story had copied the old rule, and failed once the product kept the promise.
-- One waited for a revoke to get `UNAVAILABLE` while the store was down after a loss of power. The manual now says that the node keeps such a revoke. The story requires that answer, and that the revoke is made without a repeat.
+One story expected a rebound child to run on after its parent's stop. If a racing rebind has moved the parent too, the promise says that the child must stop. The story had copied the old rule, and failed once the product kept the promise.
 
 ## More kinds of cluster
 

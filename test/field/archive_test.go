@@ -124,12 +124,12 @@ func onlyWaits(s *archivestory.Story, root string) {
 		_, err := s.CommitAt(node, "payments", archivestory.Deposit(s.Live, "two"))
 		s.Want(err, reason.Unavailable)
 	}
-	// Old disks may have brought the key back, and may lack the root. The node keeps the revoke until it knows.
+	// Old disks may have brought the key back, and may lack the root.
 	for _, id := range []string{root, "newer-than-the-disks"} {
 		ctx, cancel := context.WithTimeout(s.Ctx, 3*time.Second)
 		_, err := s.Client.Revoke(ctx, fleet.Revocation(id))
 		cancel()
-		s.Want(err, reason.OutcomeUnknown)
+		s.Want(err, reason.Unavailable)
 	}
 }
 

@@ -45,7 +45,6 @@ type role struct {
 	sealer     *sealer
 	stopOrders *stopOrders
 	stopTurns  stopTurns
-	viewHolds  viewHolds
 	// reserveSpent is the weight of the stops since the last one that found enough room.
 	reserveSpent int
 }
@@ -62,7 +61,6 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 		loop: r.loop, records: m, familyFor: m.familyForHolders, passing: map[ident.Carrier]bool{},
 	}
 	r.stopTurns = stopTurns{window: window{limit: maxStopsWeight}, waiting: map[ident.Root][]windowed{}}
-	r.viewHolds.beginWait()
 	r.wireLiveJobs()
 	r.wireRevokeJobs()
 	r.wireEvidenceJobs()
@@ -157,10 +155,6 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 		reply(nil, errKeysInDoubt)
 		return
 	}
-	if err := r.viewHolds.admit(request, r.leader.Now()); err != nil {
-		reply(nil, err)
-		return
-	}
 	if !r.archivist.RecallFor(request, func() { r.serve(request, reply) }) {
 		r.serve(request, reply)
 	}
@@ -204,12 +198,6 @@ func (r *role) serve(request proto.Message, reply replica.Reply) {
 		r.admitter.reportUse(request, replica.AnswerTo(request, reply))
 	case *pb.Renew:
 		r.admitter.renew(request, replica.AnswerTo(request, reply))
-	case *pb.HoldViews:
-		if r.leader.Suspect() || r.keysAreInDoubt() {
-			r.viewHolds.beginWait()
-		}
-		r.viewHolds.take(request, r.leader.Now())
-		reply(&pb.Empty{}, nil)
 	case *pb.Delivered:
 		r.revoker.gather(request.Leaves)
 		reply(&pb.Empty{}, nil)

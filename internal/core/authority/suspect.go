@@ -17,7 +17,7 @@ import (
 // not send its signal again.
 func servedWhileSuspect(request proto.Message) bool {
 	switch request.(type) {
-	case *pb.Cut, *pb.Finish, *pb.GetGauges, *pb.HoldViews,
+	case *pb.Cut, *pb.Finish, *pb.GetGauges,
 		*pb.ClaimSignal, *pb.FindSignal, *pb.FixSignal, *pb.SelectSubject, *pb.RecordEvent:
 		return true
 	}

@@ -89,38 +89,3 @@ func TestNothingActsOrExpiresWhileNobodyCanRenew(t *testing.T) {
 		})
 	}
 }
-
-func TestAHoldProlongsAWaitForTheArchiveAndBeginsNone(t *testing.T) {
-	g := newRig(t)
-	root, inDoubt := g.root(issuer, "run", 0), false
-	g.shardOf(root).machine.config.KeysInDoubt = func() bool { return inDoubt }
-	ask := func(request proto.Message, want reason.Reason) {
-		t.Helper()
-		_, err := g.ask(root, request)
-		g.want(err, want)
-	}
-	holdInAWait := func(nodes ...uint64) {
-		inDoubt = true
-		for _, node := range nodes {
-			ask(&pb.HoldViews{Node: node}, "")
-		}
-		inDoubt = false
-	}
-	view := &pb.Renew{Partition: uint32(g.layout.Partitions("mail")[0].ID)}
-	ask(view, "")
-	ask(&pb.HoldViews{Node: 1}, "")
-	ask(view, "")
-
-	holdInAWait(1, 2)
-	ask(&pb.HoldViews{Node: 1, Release: true}, "")
-	ask(view, reason.Unavailable)
-	g.want(g.authorize(issuer, g.nameIn("new", 0)), reason.Unavailable)
-	g.want(g.cut(root), "")
-	ask(&pb.HoldViews{Node: 2, Release: true}, "")
-	ask(view, "")
-
-	holdInAWait(1)
-	ask(view, reason.Unavailable)
-	g.now += holdLapse
-	ask(view, "")
-}

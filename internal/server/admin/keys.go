@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"context"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/core/control"
-	"github.com/rootfence/rootfence/internal/server/kept"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 )
@@ -35,12 +32,7 @@ func (s *Server) RevokeKey(ctx context.Context, request *apiv1.RevokeKeyRequest)
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_RevokeKey{RevokeKey: request}}
 	err := s.require(ctx, access.Operator)
 	if err != nil && !control.RevokedItself(s.config.Cache.State(), rpc.Key(ctx), request.Name) {
-		revoke := kept.Revoke{Request: request, Make: func(ctx context.Context) error {
-			_, err := s.RevokeKey(ctx, proto.CloneOf(request))
-			return err
-		}}
-		// The key could create a root at any shard.
-		return nil, s.config.Kept.KeepInDoubt(ctx, err, revoke, s.config.Cache.Map().Shards, access.Operator)
+		return nil, err
 	}
 	return s.changeKey(ctx, request.Name, change)
 }

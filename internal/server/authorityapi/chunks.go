@@ -4,9 +4,9 @@ import (
 	"sync/atomic"
 
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/server/kept"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
 )
 
 // chunk is some items of one shard, with the place of each in the whole list.
@@ -69,7 +69,7 @@ func (t turns) take(shard *topology.Group, send func() error) error {
 		return *silence
 	}
 	err := send()
-	if kept.MayPass(err) {
+	if why := reason.Of(err); why.Temporary() || why.Uncertain() {
 		s.silence.Store(&err)
 	}
 	return err

@@ -2,23 +2,15 @@ package authorityapi
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/core/access"
-	"github.com/rootfence/rootfence/internal/server/kept"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
-	"github.com/rootfence/rootfence/reason"
 )
 
-// cutAndFollow returns the epochs' states, with nil for a cut that is not confirmed. The node keeps such a cut.
+// cutAndFollow returns the epochs' states, with nil for a cut that is not confirmed.
 // The call then waits for no acknowledgement, so that its caller can try another node.
 func (a *Server) cutAndFollow(
 	ctx context.Context, roots []ident.Root, actor, why string, until time.Time, tell listener,
@@ -42,9 +34,7 @@ func (a *Server) cutAndFollow(
 			return err
 		})
 		if err != nil {
-			if stop(); kept.MayPass(err) {
-				a.keepCut(ctx, c.shard, request())
-			}
+			stop()
 			return err
 		}
 		for i, place := range c.places {
@@ -53,37 +43,4 @@ func (a *Server) cutAndFollow(
 		a.follow(following, c, states, until, tell)
 		return nil
 	})
-}
-
-func (a *Server) keepCut(ctx context.Context, shard *topology.Group, cut *pb.Cut) {
-	a.config.Kept.Keep(ctx, cut.Actor, kept.Revoke{Request: cut, Make: func(ctx context.Context) error {
-		// A shard that was too busy for a call's cuts must not get them all at once now.
-		turn, _ := a.keptTurns.LoadOrStore(shard.ID, make(chan struct{}, 1))
-		turn.(chan struct{}) <- struct{}{}
-		defer func() { <-turn.(chan struct{}) }()
-		call := &relay.Call{To: shard, Writes: true, Allowed: a.stillHas(ctx, access.Revoker, access.LimitedRevoker)}
-		_, err := a.revocations(ctx, cut, call, len(cut.Roots))
-		return err
-	}})
-}
-
-// keepInDoubt returns the answer to a revoke whose key has got the refusal.
-func (a *Server) keepInDoubt(ctx context.Context, r *apiv1.RevokeRequest, refusal error) error {
-	if !kept.MayPass(refusal) || r.DryRun || checkRevoke(r) != nil {
-		return refusal
-	}
-	r = proto.CloneOf(r)
-	r.WaitMs = new(uint32)
-	shards := slices.DeleteFunc(slices.Clone(a.config.Caller.Map().Shards), func(shard *topology.Group) bool {
-		owns := func(root *apiv1.RootEpoch) bool { return shard.Owns(ident.SlotOf(root.Root)) }
-		return len(r.Roots) > 0 && !slices.ContainsFunc(r.Roots, owns)
-	})
-	revoke := kept.Revoke{Request: r, Make: func(ctx context.Context) error {
-		_, err := a.revoke(ctx, r, nil)
-		if errors.Is(err, reason.Pending) || errors.Is(err, reason.Forced) || errors.Is(err, errIDUnchecked) {
-			return nil // Every epoch is cut.
-		}
-		return err
-	}}
-	return a.config.Kept.KeepInDoubt(ctx, refusal, revoke, shards, access.Revoker, access.LimitedRevoker)
 }

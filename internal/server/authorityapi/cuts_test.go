@@ -3,7 +3,6 @@ package authorityapi
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 	"testing"
@@ -17,7 +16,6 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/replica"
-	"github.com/rootfence/rootfence/internal/server/kept"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -32,11 +30,9 @@ type cuttingShard struct {
 	// waits is what each revoke waits for.
 	waits []*apiv1.Wait
 
-	mu              sync.Mutex
-	silent, inDoubt bool
-	cut             map[ident.Root]bool
-	// holds has, for each change of the hold, whether it stands and how many roots were cut by then.
-	holds []string
+	mu     sync.Mutex
+	silent bool
+	cut    map[ident.Root]bool
 	// freeAt is when it will have worked off its cuts, each of which takes 200 ms.
 	freeAt time.Time
 }
@@ -45,7 +41,6 @@ func newCuttingShard(t *testing.T) *cuttingShard {
 	s := &cuttingShard{steadyShard: newSteadyShard(), cut: map[ident.Root]bool{}}
 	s.api = &Server{config: Config{
 		Life: t.Context(), Caller: s, Access: s, Authority: true,
-		Kept: kept.New(kept.Config{Life: t.Context(), Caller: s, Keys: s, Log: slog.New(slog.DiscardHandler)}),
 	}}
 	return s
 }
@@ -56,29 +51,9 @@ func (s *cuttingShard) locked(do func()) {
 	do()
 }
 
-func (s *cuttingShard) KeysInDoubt() (inDoubt bool) {
-	s.locked(func() { inDoubt = s.inDoubt })
-	return inDoubt
-}
-
 func (*cuttingShard) RevokesOnly(string, ...access.Role) []string { return nil }
 
-func (*cuttingShard) AuthorizeLastKnown(key string, _ ...access.Role) (string, error) {
-	if key == "unknown" {
-		return "", reason.Unauthenticated
-	}
-	return key, nil
-}
-
-func (s *cuttingShard) Authorize(key string, _ ...access.Role) (string, error) {
-	switch {
-	case s.KeysInDoubt():
-		return "", reason.Unavailable
-	case key != "valid":
-		return "", reason.Unauthenticated
-	}
-	return key, nil
-}
+func (*cuttingShard) Authorize(key string, _ ...access.Role) (string, error) { return key, nil }
 
 func (s *cuttingShard) pending(root string) *apiv1.Revocation {
 	return &apiv1.Revocation{Root: root, Epoch: 1, WaitingOn: s.waits}
@@ -106,18 +81,14 @@ func (s *cuttingShard) Call(_ topology.GroupID, request proto.Message, o replica
 			out.Revocations = append(out.Revocations, s.pending(root.Root))
 		}
 		time.AfterFunc(waitSlice, func() { done(out, nil) })
-	case *pb.HoldViews:
-		if request.Release || len(s.holds) == 0 {
-			s.holds = append(s.holds, fmt.Sprint(!request.Release, len(s.cut)))
-		}
-		done(&pb.Empty{}, nil)
 	default:
 		done(&pb.Empty{}, nil)
 	}
 }
 
-func (s *cuttingShard) revoke(t *testing.T, key string, roots int, wait time.Duration, want reason.Reason) {
+func (s *cuttingShard) revoke(t *testing.T, roots int, wait time.Duration, want reason.Reason) {
 	t.Helper()
+	const key = "valid"
 	request := &apiv1.RevokeRequest{WaitMs: new(uint32(wait.Milliseconds()))}
 	for i := range roots {
 		request.Roots = append(request.Roots, &apiv1.RootEpoch{Root: fmt.Sprint(key, i), Epoch: 1})
@@ -144,40 +115,22 @@ func (s *cuttingShard) wantCut(t *testing.T, roots int) {
 func TestNoCutIsGivenUpBehindItsOwnCallsOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newCuttingShard(t)
-		s.revoke(t, "valid", 10_000, 0, reason.Pending)
+		s.revoke(t, 10_000, 0, reason.Pending)
 		s.wantCut(t, 10_000)
 	})
 }
 
-func TestAnUnconfirmedCutEndsTheWaitAndIsMadeLater(t *testing.T) {
+func TestAnUnconfirmedCutEndsTheWaitSoThatTheCallCanBeRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, began := newCuttingShard(t), time.Now()
 		time.AfterFunc(time.Millisecond, func() { s.locked(func() { s.silent = true }) })
-		if s.revoke(t, "valid", 5000, time.Minute, reason.OutcomeUnknown); time.Since(began) > 6*time.Second {
+		if s.revoke(t, 5000, time.Minute, reason.OutcomeUnknown); time.Since(began) > 6*time.Second {
 			t.Errorf("the caller heard of the unconfirmed cuts after %v", time.Since(began))
 		}
 		time.Sleep(time.Minute)
 		s.locked(func() { s.silent = false })
+		s.revoke(t, 5000, 0, reason.Pending)
 		s.wantCut(t, 5000)
-	})
-}
-
-func TestARevokeIsKeptWhileKeysAreInDoubtAndItsKeyIsJudgedAfterwards(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newCuttingShard(t)
-		s.inDoubt = true
-		s.revoke(t, "unknown", 1, 0, reason.Unavailable)
-		s.revoke(t, "revoked", 2, 0, reason.OutcomeUnknown)
-		for range 3000 { // Repeats take no more room.
-			s.revoke(t, "valid", 4, 0, reason.OutcomeUnknown)
-		}
-		s.wantCut(t, 0)
-		s.locked(func() { s.inDoubt = false })
-		s.wantCut(t, 4)
-		if problems := s.api.config.Kept.Problems(""); !slices.Equal(s.holds, []string{"true 0", "false 4"}) ||
-			problems != nil {
-			t.Errorf("the holds were %q, and the problems are %q", s.holds, problems)
-		}
 	})
 }
 

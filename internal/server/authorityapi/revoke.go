@@ -55,10 +55,7 @@ func (a *Server) hearsEach(l listener) bool {
 func (a *Server) revoke(ctx context.Context, r *apiv1.RevokeRequest, tell listener) (*apiv1.RevokeResponse, error) {
 	ctx = a.withStanding(ctx)
 	actor, err := a.authorize(ctx, access.Revoker, access.LimitedRevoker)
-	if err != nil {
-		return nil, a.keepInDoubt(ctx, r, err)
-	}
-	if err := checkRevoke(r); err != nil {
+	if err := cmp.Or(err, checkRevoke(r)); err != nil {
 		return nil, err
 	}
 	until := time.Now().Add(waitOf(ctx, r.WaitMs))

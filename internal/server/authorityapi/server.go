@@ -8,7 +8,6 @@ package authorityapi
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,7 +16,6 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/replica"
-	"github.com/rootfence/rootfence/internal/server/kept"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/server/sinkapi"
 	"github.com/rootfence/rootfence/internal/server/spawnapi"
@@ -53,8 +51,6 @@ type Config struct {
 	GatherTraffic func(context.Context, *apiv1.GetTopRequest) map[string]*apiv1.Top
 	// Leased is as in spawnapi.Config.
 	Leased func() (*topology.Map, bool)
-	// Kept goes on with the revokes that cannot be made at once.
-	Kept *kept.Revokes
 	// Sinks lists and settles permits at the services' partitions.
 	Sinks *sinkapi.Server
 	Log   *slog.Logger
@@ -73,8 +69,6 @@ type Server struct {
 	renders chan *[]certificate.Entry
 	spawns  *spawnapi.Server
 	amended amendedRoots
-	// keptTurns has, by shard, a channel with room for the one kept cut that may be under way.
-	keptTurns sync.Map
 	// bundling is set while a bundle is being made.
 	bundling atomic.Bool
 }

@@ -31,7 +31,6 @@ func (*Scrub) ReplyType() *Empty    { return nil }
 func (*Authorize) ReplyType() *apiv1.RootEpoch   { return nil }
 func (*Spawns) ReplyType() *SpawnReplies         { return nil }
 func (*Rebinds) ReplyType() *CarrierResultsList  { return nil }
-func (*HoldViews) ReplyType() *Empty             { return nil }
 func (*CheckRoots) ReplyType() *Empty            { return nil }
 func (*Cut) ReplyType() *Revocations             { return nil }
 func (*Await) ReplyType() *Revocations           { return nil }

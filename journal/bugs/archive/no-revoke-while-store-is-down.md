@@ -1,17 +1,42 @@
-# A root acted after the wait for the archive, although its revoke had come during the wait
+# A root acts after the wait for the archive, although its revoke came during the wait
 
-Status: fixed in part.
+Status: open.
 
-**Found by** a tester of disks. The authority lost power while the archive's store was down. The revokes of a root and of a key were refused, and both acted when the store came back. The nodes' logs did not say why they waited.
+**Found by** a tester of disks. The authority lost power while the archive's store was down. The revokes of a root and of a key got `UNAVAILABLE`, and both acted when the store came back. No answer was false. The nodes' logs did not say why they waited.
 
-**Cause.** While the control group [may be on old disks](../../keys-on-old-disks.md), no key is believed, and nothing kept a refused revoke. Keys and views came back at the same moment, so an agent's retry could beat the operator's.
+**Cause.** While the control group [may be on old disks](../../keys-on-old-disks.md), no key is believed, and nothing keeps a refused revoke. Keys and views come back at the same moment, so an agent's retry can beat the operator's.
 
-**Fix.** The node keeps the revoke, answers `OUTCOME_UNKNOWN`, and tries it with the caller's key until that is judged. Meanwhile it sends `HoldViews` to the shards that the revoke may reach. Their leaders renew no view, and take no new root, resume or rebind, until the node releases them. A hold only prolongs a wait, and never stops roots that are acting. The node keeps a revoke only for a key that its own disk allows to make it, so a stranger can take no room. It logs the wait after 2 s, and its end.
+**What has changed.** A node logs the wait after 2 s, and logs its end. That is all that remains of the attempt below, which was never released.
 
-**What was set aside.** Cutting at once, as 0.5.0 did, lets a key cut that old disks have brought back. Having the shards ask every node before their first view would stop them whenever one node is down.
+## The attempt
 
-**Cost.** It needs cluster version 7, and before that the answer is `UNAVAILABLE`, as it was. A kept revoke by selector needs every shard, so while one stays down, the others' roots wait too. `status` names the node, whose restart ends that wait after 10 s. An operator who vouches for old disks makes their keys valid, and so their kept revokes too.
+The node that took a revoke during the wait kept the request in memory, if its own disk knew the caller's key, and answered `OUTCOME_UNKNOWN`. A goroutine for each request tried it again every 100 ms with that key, until it was made or refused for good. Meanwhile the node sent a new request, `HoldViews`, to every shard that the revoke might reach. Their leaders renewed no view, and took no new root, resume or rebind, until the node released them or had been silent for 10 s. The same code went on trying any cut that a shard had not confirmed.
 
-**What is open.** A node keeps the revoke in memory, so its restart drops it, as the case `disks/restart-drops-kept-revoke` shows. Storing it would need a form of the caller's key that can be judged later and cannot be used. By the code, a root can also act first if the node cannot reach the shard's leader for 10 s, or if a leader is elected just as the wait ends. Suspensions, stops of carriers, and revokes whose identity token expires during the wait are not made. No answer is false in any of these cases.
+Its unit tests and this bug's case passed. It was known that a restart of the node dropped what it kept, and that suspensions and the stops of carriers were not kept.
 
-**Test.** `TestARevokeIsKeptWhileKeysAreInDoubtAndItsKeyIsJudgedAfterwards`, `TestAHoldProlongsAWaitForTheArchiveAndBeginsNone`, and the case `disks/no-revoke-while-store-is-down`.
+## How it broke
+
+A tester of the change found six more faults.
+
+1. **It cut epochs that began after the call had ended** (`disks/kept-revoke-cuts-newer-epoch`). A node kept a revoke by label, and paused for over 10 s, so its hold lapsed. The operator revoked the label at another node, was acknowledged, reauthorized the root and created another. The node woke and cut both. It had kept a request and not a set of epochs, so the selector was first matched whenever an attempt got through.
+2. **A leaked key cut roots after its own revoke had been kept** (`disks/key-outruns-its-kept-revoke`). The key sent ten revokes 2 s after the operator had revoked it, and 8 or 9 of those roots were cut. Kept requests ran in no order, and a hold stopped neither cuts nor changes at the control group.
+3. **One root's revoke stopped its whole shard, with no limit of time** (`disks/kept-revoke-stalls-other-roots`). The request's id belonged to another shard, which was down. Each attempt failed there, while the node renewed its hold at the root's sound shard, even after another call had revoked the root and been acknowledged.
+4. **A sink's node made a false promise** (`disks/sink-cannot-hold-views`). It answered a key's revoke by saying that it would make it before roots acted. The rules between peers did not let a sink send `HoldViews`, the sender ignored the refusal, and the key created a root.
+5. **`rootfence revoke` was never kept** (`disks/revoke-command-is-not-kept`). The command first searches with dry runs and lists. Those are refused during the wait, so it never sent the revoke. The manual had meanwhile lost its advice to have a revoke retrying.
+6. **Most revokes were not kept while only a shard waited** (`disks/revoke-is-dropped-while-shard-waits`). Keys were then not in doubt. A revoke with a request id or without an epoch failed at a read or a pin, before it came to the cut, which was the only other place that kept anything. A shard without a majority did the same.
+
+The first two are wrong cuts, which cannot be taken back. They are worse than a revoke that is plainly refused, so the mechanism was removed whole.
+
+The wrong guess was that a retry by the node is as harmless as a retry by the caller. A caller stops retrying once the incident is over, and knows the order of its own calls. The node knew neither.
+
+## What the next design must do
+
+- Fix what a revoke may reach when it is taken. It must never cut an epoch that began later, however long a node pauses.
+- Make kept revokes in one order across all nodes, and judge each key at its place in that order. A key whose revoke is kept must cut nothing and create no key afterwards.
+- Hold back only the roots that a revoke names, and release each once it is cut. No shard may wait for an unrelated one.
+- Promise nothing until the group that must keep the promise has recorded it. The record must outlast a restart and an election, and must not lapse by a timer. It needs a form of the caller's key that can be judged later and cannot be used.
+- Cover the command line, request ids, selectors, and a shard that waits alone, and say what becomes of suspensions and stops.
+
+Two simpler ways were set aside. Cutting at once, as 0.5.0 did, lets a key cut that old disks have brought back. Having the shards ask every node before their first view would stop them whenever one node is down.
+
+**Test.** The case `disks/no-revoke-while-store-is-down` and the case of fault 5 are expected to fail. The case of fault 6 is marked `sometimes`, since it found no waiting shard in one of two runs. The cases of faults 1 to 4 must be right, and guard the next attempt.

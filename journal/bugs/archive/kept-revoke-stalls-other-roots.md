@@ -1,0 +1,11 @@
+# One root's kept revoke stopped its whole shard
+
+Status: fixed.
+
+**Found by** a tester of kept revokes, which were never released.
+
+**Cause.** It is fault 3 in [the account of that attempt](no-revoke-while-store-is-down.md#how-it-broke).
+
+**Fix.** Nodes no longer keep revokes, so the bug that the attempt was meant for is open again.
+
+**Test.** The case `disks/kept-revoke-stalls-other-roots`.
