@@ -80,21 +80,24 @@ func (a ancestry) follows(adoption *pb.Adoption) bool {
 // tracer returns a function that looks for a wanted carrier among a carrier and its ancestors. It remembers each
 // line that it has walked, so a whole manifest takes linear time.
 func (a ancestry) tracer(wanted func(ident.Carrier) bool) func(ident.Carrier) kinship {
-	walked := map[ident.Carrier]kinship{}
+	// It remembers only parents, since most carriers have no child, and a stop traces the whole manifest.
+	parents := map[ident.Carrier]kinship{}
 	var trace func(ident.Carrier) kinship
 	trace = func(carrier ident.Carrier) kinship {
-		found, seen := walked[carrier]
 		switch {
-		case seen:
 		case carrier.Ordinal == 0:
-			found = unrelated
+			return unrelated
 		case wanted(carrier):
-			found = descends
-		default:
-			if parent, known := a.parentOf(carrier); known {
-				found = trace(parent)
-			}
-			walked[carrier] = found
+			return descends
+		}
+		parent, known := a.parentOf(carrier)
+		if !known {
+			return untraced
+		}
+		found, seen := parents[parent]
+		if !seen {
+			found = trace(parent)
+			parents[parent] = found
 		}
 		return found
 	}
@@ -104,7 +107,7 @@ func (a ancestry) tracer(wanted func(ident.Carrier) bool) func(ident.Carrier) ki
 // family returns the carrier, and all that descends from it in the manifest, however they came there.
 // known has carriers that another root has found to descend from it.
 func (a ancestry) family(named ident.Carrier, known *pb.CarrierSet) *pb.CarrierSet {
-	var listed []ident.Carrier
+	listed := make([]ident.Carrier, 0, a.born.Len()+len(a.record.Adopted))
 	for ordinal := range manifest.Numbered(a.born.Data(), a.record.Sealed) {
 		listed = append(listed, ident.Carrier{Birth: a.root, Ordinal: ordinal})
 	}

@@ -56,7 +56,7 @@ func TestStopsUseABoundedPartOfTheReserve(t *testing.T) {
 }
 
 func TestTheStopsOfALargeRootTakeTurnsWithOtherRoots(t *testing.T) {
-	const stops = 60
+	const stops = 6 * maxStopsWeight / 5000 // They fill about six turns.
 	g := newRig(t)
 	large, small, revoked := g.root(issuer, "large", 0), g.root(issuer, "small", 0), g.root(issuer, "revoked", 0)
 	names := make([]string, 5000)
@@ -82,4 +82,24 @@ func TestTheStopsOfALargeRootTakeTurnsWithOtherRoots(t *testing.T) {
 	if g.want(err, ""); made() != stops || answers != 2 {
 		t.Errorf("%d stops were made, and %d other requests answered", made(), answers)
 	}
+}
+
+func TestATurnHoldsManyStopsOfALargeRoot(t *testing.T) {
+	const stops = 40
+	g := newRig(t)
+	root, names := g.root(issuer, "large", 0), make([]string, 5000)
+	for n := range names {
+		names[n] = fmt.Sprint(n)
+	}
+	g.child(itself(root), names...)
+	leader := g.shardOf(root).role.(*role)
+	for n := range uint32(stops) {
+		carrier := ident.Carrier{Birth: root, Ordinal: n + 1}
+		leader.Request(stopRequest(root, carrier), func(_ proto.Message, err error) { g.want(err, "") })
+	}
+	if waiting := len(leader.stopTurns.waiting[root]); waiting > stops/2 {
+		t.Errorf("%d of %d stops wait for a later turn", waiting, stops)
+	}
+	_, err := g.ask(root, &pb.GetGauges{})
+	g.want(err, "")
 }

@@ -11,7 +11,8 @@ import (
 // its heartbeats, renewals and cuts. So only a few are planned or proposed at a time, and the roots take turns.
 const (
 	// maxStopsWeight bounds the carriers and earlier stops that the stops under way read, but for the last stop's.
-	maxStopsWeight = 16 << 10
+	// It allows the largest root about a dozen stops in an entry. With fewer, a burst outlasts its calls.
+	maxStopsWeight = 128 << 10
 	// maxWaitingStops is for each root.
 	maxWaitingStops = 4096
 )
