@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -14,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rootfence/rootfence/client"
-	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/edge"
 )
 
@@ -109,26 +107,19 @@ func (f *clusterFlags) askEdges(ctx context.Context) ([]edgeHealth, error) {
 	return edges, nil
 }
 
-// askEdge also accepts a certificate of the edge's own from a CA that this machine trusts, for its host or for its
-// public name. The question carries no key.
+// askEdge also accepts a certificate of the edge's own from a CA that this machine trusts. It may be for any name,
+// such as a balancer's, since the question carries no key.
 func askEdge(ctx context.Context, listed client.ClusterEdge, clusterCAs *tls.Config) (*edge.Status, error) {
-	status, refusal := edge.Ask(ctx, listed.URL, clusterCAs)
-	if !isUnverified(refusal) {
-		return status, refusal
+	status, err := edge.Ask(ctx, listed.URL, clusterCAs)
+	refusal, unverified := errors.AsType[*tls.CertificateVerificationError](err)
+	if !unverified {
+		return status, err
 	}
-	others := []*tls.Config{{}}
-	var settings config.EdgeSettings
-	if config.ReadJSON(listed.Config, &settings) == nil {
-		if public, err := url.Parse(settings.PublicURL); err == nil && public.Hostname() != "" {
-			others = append(others, &tls.Config{ServerName: public.Hostname()})
-		}
+	security := &tls.Config{}
+	if names := refusal.UnverifiedCertificates[0].DNSNames; len(names) > 0 {
+		security.ServerName = names[0]
 	}
-	for _, security := range others {
-		if status, err := edge.Ask(ctx, listed.URL, security); err == nil {
-			return status, nil
-		}
-	}
-	return nil, refusal
+	return edge.Ask(ctx, listed.URL, security)
 }
 
 func isUnverified(err error) bool { return errors.As(err, new(*tls.CertificateVerificationError)) }

@@ -137,18 +137,22 @@ func (p *Plan) AddEdge(n NewEdge) (*EdgePlacement, error) {
 	return e, nil
 }
 
-// AddEdgeIn is AddEdge for a plan that was written to dir. It deletes the edge.json that a removed edge of the same
-// name has left, which would otherwise pass for the operator's edits of the new edge.
+// AddEdgeIn is AddEdge for a plan that was written to dir. If a removed edge of the same name has left its
+// edge.json, that file gets what the command chooses, and keeps the operator's other edits.
 func (p *Plan) AddEdgeIn(dir string, n NewEdge) (*EdgePlacement, error) {
 	existed := p.Edge(n.Name) != nil
 	e, err := p.AddEdge(n)
 	if err != nil || existed {
 		return e, err
 	}
-	if err := os.Remove(EdgePath(dir, n.Name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	var left EdgeSettings
+	if err := ReadJSON(EdgePath(dir, n.Name), &left); errors.Is(err, fs.ErrNotExist) {
+		return e, nil
+	} else if err != nil {
 		return nil, err
 	}
-	return e, nil
+	left.Listen, left.PublicURL, left.Only, left.TLS = e.Listen, e.PublicURL, e.Only, cmp.Or(left.TLS, e.TLS)
+	return e, WriteJSON(EdgePath(dir, n.Name), &left)
 }
 
 func (p *Plan) checkNewEdge(n NewEdge) error {

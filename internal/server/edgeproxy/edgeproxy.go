@@ -40,6 +40,8 @@ type Proxies struct {
 	window   *window
 	// ownNames are the edge's host names, which choose no service.
 	ownNames []string
+	// publicHost chooses a service only for a request with a token, since operators send their keys to that host.
+	publicHost string
 
 	// life outlasts the callers' requests, which need the lease and their settlements.
 	life    context.Context
@@ -67,7 +69,7 @@ func Start(ctx context.Context, c *config.Edge, connect Connect, log *slog.Logge
 	if err := os.MkdirAll(c.DataDir, 0o700); err != nil {
 		return nil, err
 	}
-	p := &Proxies{config: c, log: log, nodes: map[string]*sinkNode{}, ownNames: ownNames(c)}
+	p := &Proxies{config: c, log: log, nodes: map[string]*sinkNode{}, ownNames: ownNames(c), publicHost: publicHost(c)}
 	lock, err := hosting.LockUnlessHeld(c.DataDir, log)
 	if err != nil {
 		return nil, fmt.Errorf("%w; check that this edge is not running already, or wait until it has exited, "+

@@ -172,6 +172,7 @@ func (p *Proxies) adoptOffers() {
 		all = avoiding(all, lacksFile)
 		// A node that is down may have missed an edit of its configuration.
 		all = avoiding(all, func(offer *pb.ServiceSettings) bool { return silent[offer] })
+		all = commonest(all)
 		old := p.find(service)
 		isInForce := func(offer *pb.ServiceSettings) bool { return proto.Equal(offer, old.offer) }
 		if len(all) == 0 {
@@ -189,6 +190,20 @@ func avoiding(offers []*pb.ServiceSettings, isWorse func(*pb.ServiceSettings) bo
 		return better
 	}
 	return offers
+}
+
+// commonest leaves out each offer that fewer nodes make than another.
+func commonest(offers []*pb.ServiceSettings) []*pb.ServiceSettings {
+	counts, most := map[*pb.ServiceSettings]int{}, 0
+	for _, offer := range offers {
+		for _, other := range offers {
+			if proto.Equal(offer, other) {
+				counts[offer]++
+			}
+		}
+		most = max(most, counts[offer])
+	}
+	return avoiding(offers, func(offer *pb.ServiceSettings) bool { return counts[offer] < most })
 }
 
 func lacksFile(offer *pb.ServiceSettings) bool {

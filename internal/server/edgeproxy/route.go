@@ -60,7 +60,8 @@ func servePaced(proxy http.Handler, w http.ResponseWriter, r *http.Request) {
 // labelOf returns "" for a request that cannot be for a proxy.
 func (p *Proxies) labelOf(r *http.Request) string {
 	host, _, _ := strings.Cut(strings.ToLower(r.Host), ":")
-	if strings.HasPrefix(r.URL.Path, apiPrefix) || slices.Contains(p.ownNames, host) {
+	if strings.HasPrefix(r.URL.Path, apiPrefix) || slices.Contains(p.ownNames, host) ||
+		host == p.publicHost && !hasToken(r) {
 		return ""
 	}
 	label, rest, _ := strings.Cut(host, ".")
@@ -120,15 +121,7 @@ func (p *Proxies) awaitOffer(service string) (handler http.Handler) {
 
 // ownNames matter on a machine that is named after a service.
 func ownNames(c *config.Edge) []string {
-	names := namesIn(c.Keys.Identity.Certificate)
-	if public, err := url.Parse(c.PublicURL); err == nil && public.Hostname() != "" {
-		names = append(names, strings.ToLower(public.Hostname()))
-	}
-	return names
-}
-
-func namesIn(certificatePEM string) []string {
-	block, _ := pem.Decode([]byte(certificatePEM))
+	block, _ := pem.Decode([]byte(c.Keys.Identity.Certificate))
 	if block == nil {
 		return nil
 	}
@@ -137,4 +130,12 @@ func namesIn(certificatePEM string) []string {
 		return nil
 	}
 	return strings.Fields(strings.ToLower(strings.Join(certificate.DNSNames, " ")))
+}
+
+func publicHost(c *config.Edge) string {
+	public, err := url.Parse(c.PublicURL)
+	if err != nil {
+		return ""
+	}
+	return strings.ToLower(public.Hostname())
 }

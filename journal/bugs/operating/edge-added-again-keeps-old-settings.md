@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** `edge remove` left `edge.json`, which the next `edge add` took for the operator's edits.
 
-**Fix.** `edge add` deletes that file if the plan has no edge of that name. It does so before it saves the plan, so an interrupted command can be run again.
+**Fix.** `edge add` gives that file the new port, service and public URL if the plan has no edge of that name. It does so before it saves the plan, so an interrupted command can be run again.
 
-**Cost.** Edits to a removed edge's file do not pass to a new edge of its name.
+**A first fix** deleted the file, which [lost the operator's edits](../edges/edge-added-again-loses-its-certificate.md).
 
 **Test.** test/cases/operator/edge-added-again-keeps-old-settings.py.

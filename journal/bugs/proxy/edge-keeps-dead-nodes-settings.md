@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** A silent node's offer counts only if no node that answers has a usable one. The edge weighs the offers again whenever a node falls silent or returns. Dropping all silent offers would have ended replays at an edge that is cut off.
 
-**Cost.** Where nodes offer different settings, one failed poll can move the edge to another node's.
+**Cost.** Where nodes offer different settings, one failed poll can move the edge to another node's, [until most nodes answer again](../edges/outage-moves-edge-to-odd-nodes-settings.md).
 
 **Test.** test/cases/proxy/edge-keeps-dead-nodes-settings.py.
