@@ -65,7 +65,7 @@ func isJSON(types []string) bool {
 func (s *Server) takeIfHot(w http.ResponseWriter, r *http.Request) (cold *http.Request) {
 	toWeb, _ := r.Context().Value(webKey{}).(func(net.Conn))
 	m, limited := s.hotMethod(r), connlimit.FromContext(r.Context())
-	if m == nil || toWeb == nil || limited == nil {
+	if m == nil || toWeb == nil || limited == nil || w.Header().Get("Connection") == "close" {
 		return r
 	}
 	text, err := io.ReadAll(r.Body)
