@@ -61,7 +61,10 @@ func (h *handler) readHead(r *http.Request) (*call, error) {
 		return nil, err
 	}
 	key, err := gate.Key(r.Header)
-	if err != nil {
+	var badKey error
+	if repeated, ok := errors.AsType[gate.RepeatedKeyError](err); ok {
+		key, badKey = repeated.Key, repeated.Unwrap()
+	} else if err != nil {
 		return nil, err
 	}
 	if err := checkSpelling(r.URL); err != nil && key != "" {
@@ -75,7 +78,7 @@ func (h *handler) readHead(r *http.Request) (*call, error) {
 	if c.keyless {
 		c.effect.Key = gate.NewKey()
 	}
-	c.sender, c.body, c.refusal = h.rules, h.newBody(r, c), h.prepare(r, c)
+	c.sender, c.body, c.refusal = h.rules, h.newBody(r, c), cmp.Or(badKey, h.prepare(r, c))
 	if c.keyless && c.refusal != nil {
 		return nil, c.refusal
 	}

@@ -33,7 +33,7 @@ func (r *rules) evidenceOfJob(found finding, seen fields, attempt guard.Attempt)
 	// Where fields name a job, an answer that would do without one is no proof of one.
 	onlyPresumed := r.fieldsNameJob() && outcomeWithoutJob(attempt.ExternalRef) != ident.Open
 	var possible bool
-	switch {
+	switch kind := guard.KindOfStatus(found.Status); {
 	case found.NoJob:
 	case found.JobURL != "", found.Status == http.StatusAccepted, reported && !onlyPresumed:
 		return jobStarted
@@ -42,7 +42,9 @@ func (r *rules) evidenceOfJob(found finding, seen fields, attempt guard.Attempt)
 	case r.startedNoJob(attempt):
 	case !r.fieldsNameJob():
 		possible = r.headerMayNameJob(found.Status, isRead(attempt))
-	case found.Status == 0, reported, guard.KindOfStatus(found.Status) == guard.Done && !isRead(attempt):
+	case found.Status != 0 && (kind == guard.DoubtfulFailure || kind == guard.NoAnswer):
+		possible = true // The handler may have queued a job before it failed, and an error's body is no job's status.
+	case found.Status == 0, reported, kind == guard.Done && !isRead(attempt):
 		possible = r.mayHideJob(seen)
 	}
 	if possible {
@@ -68,8 +70,6 @@ func (r *rules) followFound(
 		return alone, nil
 	case r.jobs == nil:
 		return ident.Open, fmt.Errorf(`the resolver did not say "noJob": %w`, errNoJobRules)
-	case evidence == jobStarted && found.JobURL == "" && r.outcomeOf(seen) != ident.Open:
-		return r.outcomeOf(seen), nil
 	}
 	path, missing := r.pathIn(seen, r.upstream.URL)
 	if found.JobURL != "" {

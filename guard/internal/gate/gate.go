@@ -149,11 +149,19 @@ func Key(header http.Header) (string, error) {
 				KeyHeader)
 		}
 	} else if isRepeated(key) {
-		return "", reason.Invalid.Errorf("%s has one key several times, as when a repeated header is joined; "+
-			"send it once, or put the whole in quotes if the commas are a part of the key", KeyHeader)
+		return "", RepeatedKeyError{key}
 	}
 	return key, limits.Text(KeyHeader, key, limits.Key)
 }
+
+var errRepeatedKey = reason.Invalid.Errorf("%s has one key several times, as when a repeated header is joined; "+
+	"send it once, or put the whole in quotes if the commas are a part of the key", KeyHeader)
+
+// RepeatedKeyError refuses a key such as "k1, k1". Release 0.6.0 took such keys, so it may have an answer to replay.
+type RepeatedKeyError struct{ Key string }
+
+func (RepeatedKeyError) Error() string { return errRepeatedKey.Error() }
+func (RepeatedKeyError) Unwrap() error { return errRepeatedKey }
 
 // isRepeated reports equal values that are joined by commas. HTTP gives those the meaning of several lines.
 func isRepeated(value string) bool {
