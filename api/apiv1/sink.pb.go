@@ -870,7 +870,12 @@ type NoteSecretsRequest struct {
 	// With this, the call is only about OAuth tokens, and goes to the control group itself.
 	AccessTokens *AccessTokens `protobuf:"bytes,6,opt,name=access_tokens,json=accessTokens,proto3" json:"access_tokens,omitempty"`
 	// Those in use are temporary keys, which are replaced too often for all to be kept. They push the oldest out.
-	Temporary     bool `protobuf:"varint,7,opt,name=temporary,proto3" json:"temporary,omitempty"`
+	Temporary bool `protobuf:"varint,7,opt,name=temporary,proto3" json:"temporary,omitempty"`
+	// The caller offers the headers that may or may not be secret, as none of release 0.6.0 does.
+	// Only then do those count as missing.
+	OffersDoubtful bool `protobuf:"varint,8,opt,name=offers_doubtful,json=offersDoubtful,proto3" json:"offers_doubtful,omitempty"`
+	// Those of in_use and former that are such headers.
+	Doubtful      [][]byte `protobuf:"bytes,9,rep,name=doubtful,proto3" json:"doubtful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -954,6 +959,20 @@ func (x *NoteSecretsRequest) GetTemporary() bool {
 	return false
 }
 
+func (x *NoteSecretsRequest) GetOffersDoubtful() bool {
+	if x != nil {
+		return x.OffersDoubtful
+	}
+	return false
+}
+
+func (x *NoteSecretsRequest) GetDoubtful() [][]byte {
+	if x != nil {
+		return x.Doubtful
+	}
+	return nil
+}
+
 // The fingerprints of a proxy's OAuth tokens. Each is the first 16 bytes of a SHA-256 hash.
 type AccessTokens struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -962,8 +981,7 @@ type AccessTokens struct {
 	// One that it is about to send, which is recorded for life_ms.
 	Next   []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	LifeMs int64  `protobuf:"varint,3,opt,name=life_ms,json=lifeMs,proto3" json:"life_ms,omitempty"`
-	// A fingerprint of the OAuth client that next was issued to, and of its API. From cluster version 7, next is refused
-	// while another service has a valid token with the same one.
+	// A fingerprint of the OAuth client that the caller uses, or that next was issued to, and of its API.
 	Client        []byte `protobuf:"bytes,4,opt,name=client,proto3" json:"client,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1042,7 +1060,11 @@ type NoteSecretsResponse struct {
 	// The record has OAuth tokens, of which the caller must confirm that it lacks none.
 	HasAccessTokens bool `protobuf:"varint,6,opt,name=has_access_tokens,json=hasAccessTokens,proto3" json:"has_access_tokens,omitempty"`
 	// Those in use were not recorded, since the record has no room until EndSecrets.
-	Full          bool `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`
+	Full bool `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`
+	// The next two answer access_tokens. This says that no other service has recorded an OAuth token.
+	AloneWithTokens bool `protobuf:"varint,8,opt,name=alone_with_tokens,json=aloneWithTokens,proto3" json:"alone_with_tokens,omitempty"`
+	// The fingerprints of other services' valid tokens that may be of the same client.
+	SiblingTokens [][]byte `protobuf:"bytes,9,rep,name=sibling_tokens,json=siblingTokens,proto3" json:"sibling_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1124,6 +1146,20 @@ func (x *NoteSecretsResponse) GetFull() bool {
 		return x.Full
 	}
 	return false
+}
+
+func (x *NoteSecretsResponse) GetAloneWithTokens() bool {
+	if x != nil {
+		return x.AloneWithTokens
+	}
+	return false
+}
+
+func (x *NoteSecretsResponse) GetSiblingTokens() [][]byte {
+	if x != nil {
+		return x.SiblingTokens
+	}
+	return nil
 }
 
 type PassUnfencedRequest struct {
@@ -1589,7 +1625,7 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x05place\x18\x01 \x01(\tR\x05place\"n\n" +
 	"\x16NoteToolServerResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\bR\x05first\x12>\n" +
-	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"\xf1\x01\n" +
+	"\fdeclarations\x18\x02 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"\xb6\x02\n" +
 	"\x12NoteSecretsRequest\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\fR\x04salt\x12\x15\n" +
 	"\x06in_use\x18\x02 \x03(\fR\x05inUse\x12\x16\n" +
@@ -1597,12 +1633,14 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x06public\x18\x04 \x03(\fR\x06public\x12!\n" +
 	"\fonly_confirm\x18\x05 \x01(\bR\vonlyConfirm\x12?\n" +
 	"\raccess_tokens\x18\x06 \x01(\v2\x1a.rootfence.v1.AccessTokensR\faccessTokens\x12\x1c\n" +
-	"\ttemporary\x18\a \x01(\bR\ttemporary\"i\n" +
+	"\ttemporary\x18\a \x01(\bR\ttemporary\x12'\n" +
+	"\x0foffers_doubtful\x18\b \x01(\bR\x0eoffersDoubtful\x12\x1a\n" +
+	"\bdoubtful\x18\t \x03(\fR\bdoubtful\"i\n" +
 	"\fAccessTokens\x12\x14\n" +
 	"\x05known\x18\x01 \x03(\fR\x05known\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x17\n" +
 	"\alife_ms\x18\x03 \x01(\x03R\x06lifeMs\x12\x16\n" +
-	"\x06client\x18\x04 \x01(\fR\x06client\"\xf0\x01\n" +
+	"\x06client\x18\x04 \x01(\fR\x06client\"\xc3\x02\n" +
 	"\x13NoteSecretsResponse\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\fR\x04salt\x12\x1a\n" +
 	"\brecorded\x18\x02 \x03(\fR\brecorded\x12\x18\n" +
@@ -1610,7 +1648,9 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x0frecorded_for_ms\x18\x04 \x01(\x04R\rrecordedForMs\x12'\n" +
 	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x12*\n" +
 	"\x11has_access_tokens\x18\x06 \x01(\bR\x0fhasAccessTokens\x12\x12\n" +
-	"\x04full\x18\a \x01(\bR\x04full\"?\n" +
+	"\x04full\x18\a \x01(\bR\x04full\x12*\n" +
+	"\x11alone_with_tokens\x18\b \x01(\bR\x0faloneWithTokens\x12%\n" +
+	"\x0esibling_tokens\x18\t \x03(\fR\rsiblingTokens\"?\n" +
 	"\x13PassUnfencedRequest\x12\x14\n" +
 	"\x05again\x18\x01 \x01(\bR\x05again\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\tR\x04call\"D\n" +

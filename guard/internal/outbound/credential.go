@@ -73,8 +73,9 @@ func (s *Secrets) credential(user *url.Userinfo, inURL ...entry) (*Credential, e
 		c.add(e)
 	}
 	if s.token != "" {
-		if s.subscription == nil {
+		if s.subscription == nil || s.siblings != nil {
 			c.doubtTokensLike(s.token)
+			c.doubtSiblings(s.token, s.siblings)
 		}
 		c.add(bearer(s.token))
 	}
@@ -86,7 +87,9 @@ func (s *Secrets) credential(user *url.Userinfo, inURL ...entry) (*Credential, e
 		case c.public[e.name], s.file.markOf(e.value) == public, s.file.markOf(e.text()) == public:
 		case slices.Contains(inURL, e):
 		case e.kind == secret && !s.isCutOff(e):
-			c.conceal(e, 0)
+			// The owner may have called a part public, such as Basic's password.
+			isPublic := func(part string) bool { return len(part) < minSecret && s.file.markOf(part) == public }
+			c.concealParts(e, slices.DeleteFunc(secretsIn(e.name, e.value), isPublic), 0)
 		default:
 			c.conceal(e, minSecret)
 		}
@@ -189,8 +192,12 @@ func (c *Credential) add(e entry) {
 
 // conceal hides each secret in the value that has at least the shortest length.
 func (c *Credential) conceal(e entry, shortest int) {
+	c.concealParts(e, secretsIn(e.name, e.value), shortest)
+}
+
+func (c *Credential) concealParts(e entry, parts []string, shortest int) {
 	name, kind := e.name, e.kind
-	for _, part := range secretsIn(name, e.value) {
+	for _, part := range parts {
 		var doubt error
 		if len(part) < shortest || kind == unmarked && len(part) < minBare {
 			continue // Such as "1" or "true".

@@ -36,6 +36,8 @@ type Secrets struct {
 	// former has the secrets that these have replaced, which may still be valid, other proxies' tokens,
 	// and the secrets in the present URL, which an answer from an earlier one may quote.
 	former []entry
+	// siblings never changes.
+	siblings siblingTokens
 	// doubt is why an answer could quote a secret that is not masked, or nil.
 	doubt error
 	// subscription is nil unless the keeper has one.
@@ -94,6 +96,8 @@ type Keeper struct {
 	grant  *grant
 	grants []*grant
 	live   liveTokens
+	// siblings is what the cluster last said of other services.
+	siblings siblingTokens
 	// readers has when each proxy last asked this one for news.
 	readers map[string]time.Time
 	// consulted has the ids of the proxies that were running when this one asked all its peers.
@@ -243,7 +247,7 @@ func (k *Keeper) publish(f file) {
 			next.former = append(next.former, e)
 		}
 	}
-	next.doubt = k.doubtWith(f)
+	next.doubt, next.siblings = k.doubtWith(f), k.siblings
 	for other := range k.live {
 		if e := bearer(other); other != token && !slices.Contains(next.former, e) {
 			next.former = append(next.former, e)

@@ -126,7 +126,7 @@ func TestAWitnessPassesANewSecretOn(t *testing.T) {
 		}
 		witness := start()
 		for range maxFormerValues {
-			witness.learnValues([]value{{"Authorization", rand.Text(), true}})
+			witness.learnValues([]value{{"Authorization", rand.Text(), true, false}})
 		}
 		reader := NewKeeper(log, nil)
 		reader.Subscribe(func(ctx context.Context, note []byte) ([][]byte, error) {
@@ -165,7 +165,7 @@ func TestAReaderAsksEveryPeerOnceAWitnessIsNew(t *testing.T) {
 		masking := must.Get(reader.Current().credential(nil))
 		must.Do(t, masking.MaskSecrets(nil))
 
-		slow.learnValues([]value{{"X-Key", password, true}})
+		slow.learnValues([]value{{"X-Key", password, true, false}})
 		quick = NewKeeper(log, nil)
 		time.Sleep(newsLife)
 		text := []byte(password)

@@ -96,7 +96,7 @@ func (k *Keeper) learn(note []byte, wasTold bool) (isNews bool) {
 // putFirst makes room among the former values, and reports whether any was new to them.
 func (k *Keeper) putFirst(values []value) (isNews bool) {
 	for _, v := range values {
-		if !slices.Contains(k.values(), v) {
+		if !k.has(v) {
 			k.formerValues, isNews = slices.Insert(k.formerValues, 0, v.entry()), true
 		}
 	}
@@ -112,7 +112,7 @@ func (k *Keeper) learnValues(values []value) (isNews bool) {
 	var excess []entry
 	for _, v := range values {
 		switch {
-		case slices.Contains(k.values(), v), slices.Contains(k.register.pinned, v.entry()):
+		case k.has(v), slices.Contains(k.register.pinned, v.entry()):
 		case len(k.formerValues) < maxFormerValues:
 			k.formerValues, isNews = append(k.formerValues, v.entry()), true
 		default:

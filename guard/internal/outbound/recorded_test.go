@@ -38,3 +38,17 @@ func TestAShortFormerSecretWithholdsAnswersUntilItIsCalledPublic(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherServicesTokenWithholdsAnAnswer(t *testing.T) {
+	const own, sibling, data = "4eC39HqLyjWDarjt", "Zr9Lx4Vb8Nc3Jd7Q", "5f1c0de2a9b84c7d"
+	node := sender(NewKeeper(slog.New(slog.DiscardHandler), nil))
+	node.siblings = siblingTokens{string(fingerprintOfToken(sibling)): true}
+	issue(node, own, time.Hour)
+	for text, isWithheld := range map[string]bool{
+		"token=" + sibling + ".": true, "Bearer " + data: true, data: false, "Bearer " + own: false,
+	} {
+		if err := must.Get(node.Current().credential(nil)).MaskSecrets([]byte(text)); (err != nil) != isWithheld {
+			t.Errorf("%s got %v", text, err)
+		}
+	}
+}

@@ -110,6 +110,13 @@ func (k *Keeper) Problem() error {
 	return nil
 }
 
+// ClusterIsAtVersion6 reports that the cluster has said so. It does not wait.
+func (k *Keeper) ClusterIsAtVersion6() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.register.servedSalt != nil && k.register.version < topology.SeventhVersion
+}
+
 // doubtWith returns why no agent's request may be sent with a file's secrets, or nil.
 func (k *Keeper) doubtWith(f file) error {
 	switch r := &k.register; {
@@ -230,10 +237,10 @@ func (k *Keeper) ask(lent []entry) (missing bool) {
 	r, f := &k.register, k.current.file
 	inUse := append(k.inUse(f), lent...)
 	former := slices.Concat(k.recordable(f.marked, k.formerValues), r.pinned, k.recordable(k.heardValues))
-	open := f.public()
+	open, version := f.public(), r.version
 	note, isNews := r.note, k.isEndpoint && k.hasUnrecorded(f)
 	k.mu.Unlock()
-	request := r.request(inUse, former, open)
+	request := r.request(inUse, former, open, version)
 	request.Temporary = f.settings[awsSession] != ""
 	ctx, cancel := context.WithTimeout(context.Background(), noteTimeout)
 	answer, err := note(ctx, request)
@@ -272,7 +279,7 @@ func (k *Keeper) ask(lent []entry) (missing bool) {
 }
 
 // request hashes each text once, which takes tens of milliseconds.
-func (r *register) request(inUse, former, open []entry) *apiv1.NoteSecretsRequest {
+func (r *register) request(inUse, former, open []entry, version topology.Version) *apiv1.NoteSecretsRequest {
 	if r.salt == nil {
 		return &apiv1.NoteSecretsRequest{}
 	}
@@ -289,7 +296,16 @@ func (r *register) request(inUse, former, open []entry) *apiv1.NoteSecretsReques
 		}
 		return all
 	}
-	return &apiv1.NoteSecretsRequest{Salt: r.salt, InUse: of(inUse), Public: of(open), Former: of(former)}
+	request := &apiv1.NoteSecretsRequest{
+		Salt: r.salt, InUse: of(inUse), Public: of(open), Former: of(former),
+		OffersDoubtful: version >= topology.SeventhVersion,
+	}
+	for _, e := range slices.Concat(inUse, former) {
+		if e.isHeaderInDoubt() {
+			request.Doubtful = append(request.Doubtful, r.fingerprints[e.text()])
+		}
+	}
+	return request
 }
 
 // fingerprint is slow, since a secret may be a password. Clusters store these, so it must never change.

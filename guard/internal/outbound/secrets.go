@@ -111,10 +111,10 @@ func hasMixedRun(text string, length int) bool {
 	})
 }
 
-var errLikeToken = errors.New("it has text that looks like the OAuth token of another proxy, and may be data; " +
-	"the program that runs this proxy must give it Peers and Witnesses")
+var errLikeToken = errors.New("it has text that looks like the OAuth token of another service or proxy, " +
+	"and may be data; a program that embeds a proxy must give it Peers and Witnesses")
 
-// doubtTokensLike is for a proxy without witnesses, which may not have been told of another proxy's OAuth token.
+// doubtTokensLike is for a proxy that may not have been told of another proxy's or another service's OAuth token.
 // Text that resembles its own token may be such a one, or may be data.
 func (c *Credential) doubtTokensLike(token string) {
 	const (

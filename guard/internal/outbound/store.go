@@ -22,13 +22,23 @@ type value struct {
 	Name   string `json:"name"`
 	Text   string `json:"text"`
 	Secret bool   `json:"secret"`
+	// Short is set for a short secret, except by release 0.6.0 and earlier ones. Those kept placeholders such as "test"
+	// for good, and never searched for them.
+	Short bool `json:"short,omitempty"`
 }
 
 func (v value) entry() entry {
-	if v.Secret {
-		return entry{v.Name, v.Text, secret}
+	if e := (entry{v.Name, v.Text, secret}); v.Secret && (v.Short || !e.isShortSecret()) {
+		return e
 	}
 	return entry{v.Name, v.Text, unmarked}
+}
+
+func (e entry) isShortSecret() bool { return e.kind == secret && len(e.text()) < minSecret }
+
+// has reports whether the value is among those that are masked and told.
+func (k *Keeper) has(v value) bool {
+	return slices.ContainsFunc(k.values(), func(own value) bool { return own.entry() == v.entry() })
 }
 
 type stored struct {
@@ -47,7 +57,7 @@ func (k *Keeper) values() []value {
 
 func valuesOf(entries []entry) (all []value) {
 	for _, e := range entries {
-		all = append(all, value{e.name, e.value, e.kind == secret})
+		all = append(all, value{e.name, e.value, e.kind == secret, e.isShortSecret()})
 	}
 	return all
 }

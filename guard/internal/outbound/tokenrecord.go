@@ -35,9 +35,7 @@ func (k *Keeper) fingerprintOfClient(g *grant) []byte {
 }
 
 // isRefusal reports an answer of the control group that another try would get too.
-func isRefusal(err error) bool {
-	return errors.Is(err, reason.Forbidden) || errors.Is(err, reason.TooLarge)
-}
+func isRefusal(err error) bool { return errors.Is(err, reason.TooLarge) }
 
 func (k *Keeper) recordsTokens() bool {
 	return k.register.note != nil && k.current.subscription != nil && !k.isEndpoint
@@ -53,7 +51,7 @@ func (k *Keeper) recordToken(g *grant, token string, expiry time.Time) bool {
 	k.save() // It must outlast this process too.
 	ctx, cancel := context.WithTimeout(context.Background(), newsTimeout)
 	defer cancel()
-	_, err := k.noteTokens(ctx, &apiv1.AccessTokens{
+	answer, err := k.noteTokens(ctx, &apiv1.AccessTokens{
 		Next: fingerprintOfToken(token), LifeMs: time.Until(expiry).Milliseconds(), Client: k.fingerprintOfClient(g),
 	})
 	if g.refusal = nil; isRefusal(err) {
@@ -61,8 +59,15 @@ func (k *Keeper) recordToken(g *grant, token string, expiry time.Time) bool {
 	}
 	if err != nil {
 		k.complaints.Do(func() { k.log.Warn("the cluster did not record a new OAuth token", "err", err) })
+		return false
 	}
-	return err == nil
+	if isFirst := g.rejected == nil; isFirst && !answer.GetAloneWithTokens() || len(answer.GetSiblingTokens()) > 0 {
+		// Other services' proxies hear of it only by asking.
+		k.mu.Unlock()
+		time.Sleep(newsWait)
+		k.mu.Lock()
+	}
+	return true
 }
 
 // confirmTokens returns nil if the keeper has every token that is recorded. It gives up the lock meanwhile.
@@ -73,13 +78,17 @@ func (k *Keeper) confirmTokens(ctx context.Context) error {
 		return nil
 	}
 	for hasAskedPeers := false; ; hasAskedPeers = true {
-		tokens := &apiv1.AccessTokens{}
+		tokens := &apiv1.AccessTokens{Client: k.fingerprintOfClient(k.grant)}
 		for token := range k.live {
 			tokens.Known = append(tokens.Known, fingerprintOfToken(token))
 		}
-		switch missing, err := k.noteTokens(ctx, tokens); {
-		case err != nil || missing == 0:
+		answer, err := k.noteTokens(ctx, tokens)
+		if err != nil {
 			return err
+		}
+		switch k.learnSiblings(answer); {
+		case answer.GetMissing() == 0:
+			return nil
 		case hasAskedPeers:
 			return errLacksToken
 		}
@@ -88,14 +97,14 @@ func (k *Keeper) confirmTokens(ctx context.Context) error {
 }
 
 // noteTokens keeps trying until ctx ends, and gives up the lock meanwhile.
-func (k *Keeper) noteTokens(ctx context.Context, tokens *apiv1.AccessTokens) (missing uint32, _ error) {
+func (k *Keeper) noteTokens(ctx context.Context, tokens *apiv1.AccessTokens) (*apiv1.NoteSecretsResponse, error) {
 	note := k.register.note
 	k.mu.Unlock()
 	defer k.mu.Lock()
 	for failures := 1; ; failures++ {
 		answer, err := note(ctx, &apiv1.NoteSecretsRequest{AccessTokens: tokens})
 		if err == nil || isRefusal(err) || !pause.For(ctx, backoff.Delay(failures)) {
-			return answer.GetMissing(), err
+			return answer, err
 		}
 	}
 }

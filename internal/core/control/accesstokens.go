@@ -30,10 +30,13 @@ var errTooManyTokens = reason.TooLarge.Errorf("the service has %d valid OAuth to
 func noteAccessTokens(
 	state *pb.ControlState, note *pb.NoteSecrets, now time.Time,
 ) (*apiv1.NoteSecretsResponse, *pb.UpstreamSecrets, error) {
-	r, answer := note.Request.AccessTokens, &apiv1.NoteSecretsResponse{}
+	r := note.Request.AccessTokens
+	answer := describeSiblings(state, note.Service, r.Client, now)
 	offered := r.Known
-	if len(r.Next) > 0 {
-		offered = append(slices.Clip(offered), r.Next)
+	for _, f := range [][]byte{r.Next, r.Client} {
+		if len(f) > 0 {
+			offered = append(slices.Clip(offered), f)
+		}
 	}
 	if err := checkFingerprints(offered, maxKnownTokens); err != nil {
 		return nil, nil, err
@@ -64,26 +67,25 @@ func noteAccessTokens(
 	if len(live) > limits.AccessTokens {
 		return nil, nil, errTooManyTokens
 	}
-	if err := checkOwnClient(state, note.Service, r.Client, now); err != nil {
-		return nil, nil, err
-	}
 	next.Client, changed.AccessTokens = r.Client, live
 	return answer, changed, nil
 }
 
-// checkOwnClient refuses an OAuth client of which another service has a valid token. Their API could quote that token
-// to this service's agents, and services do not tell each other their secrets.
-func checkOwnClient(state *pb.ControlState, service string, client []byte, now time.Time) error {
-	if len(client) == 0 {
-		return nil
-	}
-	isValid := func(t *pb.AccessToken) bool { return bytes.Equal(t.Client, client) && t.ExpiresMs > now.UnixMilli() }
+// describeSiblings returns what a proxy must know of other services' tokens. Its API may quote those,
+// and services do not tell each other their secrets.
+func describeSiblings(state *pb.ControlState, service string, client []byte, now time.Time) *apiv1.NoteSecretsResponse {
+	answer := &apiv1.NoteSecretsResponse{AloneWithTokens: true}
 	for _, other := range state.UpstreamSecrets {
-		if other.Service != service && slices.ContainsFunc(other.AccessTokens, isValid) {
-			// A guard would take INVALID for the answer of a node that records nothing.
-			return reason.Forbidden.Errorf("the service %s uses the same OAuth client at the same API, and neither "+
-				"could mask the other's tokens; give %s a client of its own", other.Service, service)
+		if other.Service == service {
+			continue
+		}
+		for _, t := range other.AccessTokens {
+			answer.AloneWithTokens = false
+			// A token from before version 7 names no client.
+			if t.ExpiresMs > now.UnixMilli() && (len(t.Client) == 0 || bytes.Equal(t.Client, client)) {
+				answer.SiblingTokens = append(answer.SiblingTokens, t.Fingerprint)
+			}
 		}
 	}
-	return checkFingerprints([][]byte{client}, 1)
+	return answer
 }

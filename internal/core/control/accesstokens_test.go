@@ -67,15 +67,22 @@ func TestAFullRecordRefusesANewTokenAndDropsNone(t *testing.T) {
 	must.Do(t, d.recordToken("crm", -1, nil, 10))
 }
 
-func TestAnOAuthClientHasValidTokensAtOneServiceOnly(t *testing.T) {
+func TestServicesThatShareAnOAuthClientHearOfEachOthersTokens(t *testing.T) {
 	d, clients := &draft{ControlState: withProxy(t, topology.SeventhVersion)}, fingerprintsOf("ab")
-	must.Do(t, d.recordToken("crm", 1, clients[0], 0))
-	must.Do(t, d.recordToken("crm", 2, clients[0], 0))
-	must.Do(t, d.recordToken("billing", 3, clients[1], 0))
-	if d.recordToken("billing", 4, clients[0], 9) == nil {
-		t.Error("two services have tokens of one client")
+	siblingsAt := func(ms int64) *apiv1.NoteSecretsResponse {
+		return describeSiblings(d.ControlState, "crm", clients[0], time.UnixMilli(ms))
 	}
-	must.Do(t, d.recordToken("billing", 4, clients[0], 10))
+	must.Do(t, d.recordToken("crm", 1, clients[0], 0))
+	if got := siblingsAt(0); !got.AloneWithTokens || got.SiblingTokens != nil {
+		t.Errorf("the only service got %v", got)
+	}
+	must.Do(t, d.recordToken("billing", 2, clients[1], 0))
+	must.Do(t, d.recordToken("billing", 3, clients[0], 0))
+	for ms, want := range map[int64]string{9: "[0000000000000003]", 10: "[]"} {
+		if got := siblingsAt(ms); got.AloneWithTokens || fmt.Sprintf("%s", got.SiblingTokens) != want {
+			t.Errorf("at %d ms, got %v", ms, got)
+		}
+	}
 }
 
 func TestTheRecordOfTokensStaysAsItWasBeforeVersion7(t *testing.T) {
@@ -111,5 +118,24 @@ func TestAFullRecordRefusesANewSecretAndDropsNone(t *testing.T) {
 	// This part shows an open bug. See journal/bugs/secrets/unrecorded-secret-shows.md.
 	if r.Temporary = true; hasFingerprint(ask().Recorded, r.Former[0]) {
 		t.Error("a temporary key no longer pushes the oldest secret out; close the known issue")
+	}
+}
+
+func TestAHeaderInDoubtIsMissingOnlyForACallerThatOffersSuchHeaders(t *testing.T) {
+	d, offered := &draft{ControlState: withProxy(t, topology.SeventhVersion)}, fingerprintsOf("ab")
+	ask := func(r *apiv1.NoteSecretsRequest) *apiv1.NoteSecretsResponse {
+		answer, changed, err := NoteSecrets(d.ControlState, &pb.NoteSecrets{Service: "crm", Request: r})
+		if must.Do(t, err); changed != nil {
+			d.setUpstreamSecrets(changed)
+		}
+		return answer
+	}
+	salt := ask(&apiv1.NoteSecretsRequest{}).Salt
+	ask(&apiv1.NoteSecretsRequest{Salt: salt, InUse: offered[:1], Doubtful: offered[:1], OffersDoubtful: true})
+	ask(&apiv1.NoteSecretsRequest{Salt: salt, InUse: offered[1:]})
+	for offers, want := range map[bool]uint32{false: 1, true: 2} {
+		if got := ask(&apiv1.NoteSecretsRequest{Salt: salt, OffersDoubtful: offers}).Missing; got != want {
+			t.Errorf("with offers_doubtful %v, %d are missing", offers, got)
+		}
 	}
 }

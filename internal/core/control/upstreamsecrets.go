@@ -76,7 +76,8 @@ func NoteSecrets(
 	}
 	recorded := record.GetFingerprints()
 	for _, f := range recorded {
-		if !hasFingerprint(offered, f) {
+		// Edges and gateways of release 0.6.0 may run at any cluster version.
+		if !hasFingerprint(offered, f) && (r.OffersDoubtful || !hasFingerprint(record.Doubtful, f)) {
 			answer.Missing++
 		}
 	}
@@ -89,10 +90,23 @@ func NoteSecrets(
 			Service: note.Service, Fingerprints: next, FormersEnded: record.GetFormersEnded(), Salt: salt,
 			AccessTokens: record.GetAccessTokens(),
 		}
+		if version >= topology.SeventhVersion {
+			changed.Doubtful = doubtfulOf(next, record, r)
+		}
 		recorded = next
 	}
 	answer.Recorded = slices.DeleteFunc(offered, func(f []byte) bool { return !hasFingerprint(recorded, f) })
 	return answer, changed, nil
+}
+
+// doubtfulOf returns those of a record's next fingerprints that were first recorded as headers in doubt.
+func doubtfulOf(next [][]byte, record *pb.UpstreamSecrets, r *apiv1.NoteSecretsRequest) [][]byte {
+	return slices.DeleteFunc(slices.Clone(next), func(f []byte) bool {
+		if hasFingerprint(record.GetFingerprints(), f) {
+			return !hasFingerprint(record.Doubtful, f)
+		}
+		return !hasFingerprint(r.Doubtful, f)
+	})
 }
 
 // withSecrets returns a record's fingerprints with those of a request.
@@ -131,7 +145,10 @@ func (r *role) noteSecrets(note *pb.NoteSecrets, reply replica.Answer[*apiv1.Not
 	if OnlyAsks(note.Request) {
 		r.leader.Read(func() {
 			answer, _, err := r.answerNote(r.proposed, note)
-			reply(&apiv1.NoteSecretsResponse{Salt: answer.GetSalt(), Missing: answer.GetMissing()}, err)
+			reply(&apiv1.NoteSecretsResponse{
+				Salt: answer.GetSalt(), Missing: answer.GetMissing(),
+				AloneWithTokens: answer.GetAloneWithTokens(), SiblingTokens: answer.GetSiblingTokens(),
+			}, err)
 		})
 		return
 	}

@@ -132,7 +132,10 @@ func Parts[T any](s *Set, part func(*Hosted) T) map[string]T {
 // CheckSettings returns why a service's handler could not use the settings.
 func (s *Set) CheckSettings(name string, settings *apiv1.ProxySettings) error {
 	if h := s.Get(name); h != nil && h.CheckSettings != nil {
-		return h.CheckSettings(settings)
+		if err := h.CheckSettings(settings); err != nil {
+			return err
+		}
+		return s.checkBorrowedFile(h, settings)
 	}
 	return nil
 }

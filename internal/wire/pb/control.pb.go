@@ -540,7 +540,9 @@ type UpstreamSecrets struct {
 	// What the fingerprints were made with. A restored cluster has another id, and keeps this.
 	Salt []byte `protobuf:"bytes,4,opt,name=salt,proto3" json:"salt,omitempty"`
 	// The one that expires last comes first.
-	AccessTokens  []*AccessToken `protobuf:"bytes,5,rep,name=access_tokens,json=accessTokens,proto3" json:"access_tokens,omitempty"`
+	AccessTokens []*AccessToken `protobuf:"bytes,5,rep,name=access_tokens,json=accessTokens,proto3" json:"access_tokens,omitempty"`
+	// Those of fingerprints that are of headers which may or may not be secret. It is set from cluster version 7.
+	Doubtful      [][]byte `protobuf:"bytes,6,rep,name=doubtful,proto3" json:"doubtful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,6 +608,13 @@ func (x *UpstreamSecrets) GetSalt() []byte {
 func (x *UpstreamSecrets) GetAccessTokens() []*AccessToken {
 	if x != nil {
 		return x.AccessTokens
+	}
+	return nil
+}
+
+func (x *UpstreamSecrets) GetDoubtful() [][]byte {
+	if x != nil {
+		return x.Doubtful
 	}
 	return nil
 }
@@ -2612,13 +2621,14 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\vToolServers\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\tR\x04last\"\xd1\x01\n" +
+	"\x04last\x18\x03 \x01(\tR\x04last\"\xed\x01\n" +
 	"\x0fUpstreamSecrets\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\"\n" +
 	"\ffingerprints\x18\x02 \x03(\fR\ffingerprints\x12#\n" +
 	"\rformers_ended\x18\x03 \x01(\bR\fformersEnded\x12\x12\n" +
 	"\x04salt\x18\x04 \x01(\fR\x04salt\x12G\n" +
-	"\raccess_tokens\x18\x05 \x03(\v2\".rootfence.internal.v1.AccessTokenR\faccessTokens\"f\n" +
+	"\raccess_tokens\x18\x05 \x03(\v2\".rootfence.internal.v1.AccessTokenR\faccessTokens\x12\x1a\n" +
+	"\bdoubtful\x18\x06 \x03(\fR\bdoubtful\"f\n" +
 	"\vAccessToken\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x1d\n" +
 	"\n" +

@@ -1,16 +1,22 @@
 # mark: fixed
 """No fault. Two services stand before one API, with the same credential file, which has an OAuth client. An agent of
 the one reads the API's log of requests, and uses a token from it after its revoke. --control leaves the other unused,
-and gives it no credential.
+and gives it no credential. With --base64 the log has the tokens in that encoding.
 """
 
+import base64
 import secrets
+import sys
 import time
 
 from proxyrig import CONTROL, Api, Cluster, Login, fetch, need, run
 
 login = Login(lambda: secrets.token_hex(20))
 quoted, orders = [], []
+
+
+def spelt(token):
+    return base64.b64encode(token.encode()).decode() if "--base64" in sys.argv else token
 
 
 def handle(r):
@@ -20,7 +26,7 @@ def handle(r):
         quoted.append(token)
     if r.command == "POST":
         orders.append(r.path)
-    r.reply(200, {"recentTokens": quoted if r.path == "/log" else []})
+    r.reply(200, {"recentTokens": [spelt(t) for t in quoted] if r.path == "/log" else []})
 
 
 def main():
@@ -32,14 +38,14 @@ def main():
             parent = c.must("root", "create", "other", "--service", "billing")
             other = c.must("spawn", "agent", "--service", "billing", "--token", parent)
             got = c.send(other, "GET", "/invoices", headers={"Host": "billing.localhost"}, node=3)
-            need(got.status in (200, 503), f"the other service's read got {got}")
+            need(got.status == 200, f"the other service's read got {got}")
         for door in range(len(c.doors)):
             c.send(token, "GET", "/orders", node=door)
         time.sleep(5)
         answers = [c.send(token, "GET", "/log", node=door) for door in range(len(c.doors))]
         need(all(a.status in (200, 424, 503) for a in answers), f"the reads got {answers}")
         need(quoted, "neither service got a token")
-        shown = [t for t in quoted if any(t.encode() in a.body for a in answers)]
+        shown = [t for t in quoted if any(spelt(t).encode() in a.body for a in answers)]
         need(c.revoke(root), "the revoke is pending")
         for seen in shown[:1]:
             fetch(api.url, "POST", "/orders", b"{}", {"Authorization": "Bearer " + seen})
