@@ -30,9 +30,11 @@ type Room struct {
 	// FreeDisk returns how many bytes are free where the files are made.
 	FreeDisk func() int64
 	// Files counts the bodies that are on disk.
-	Files   *openfiles.Account
-	log     *slog.Logger
-	logging rate.Sometimes
+	Files *openfiles.Account
+	// fileShares divides those among roots.
+	fileShares Budget
+	log        *slog.Logger
+	logging    rate.Sometimes
 }
 
 // NewRoom returns a room with the usual limits. It logs a Problem at once, since small bodies would hide that.
@@ -42,6 +44,7 @@ func NewRoom(log *slog.Logger) *Room {
 		Files: openfiles.ForCalls().NewAccount(), log: log, logging: rate.Sometimes{Interval: time.Second},
 		FreeDisk: func() int64 { return freeBytes(os.TempDir()) },
 	}
+	r.fileShares.Limit = int64(r.Files.Most())
 	if err := r.Problem(); err != nil {
 		log.Error(err.Error())
 	}
@@ -68,6 +71,22 @@ func (r *Room) refuse(message string, cause error) error {
 	}
 	r.logging.Do(func() { r.log.Warn(message, "dir", os.TempDir(), "err", cause) })
 	return shown
+}
+
+func (r *Room) takeFile(root ident.Slot) bool {
+	if !r.fileShares.Take(root, 1) {
+		return false
+	}
+	if !r.Files.Take() {
+		r.fileShares.GiveBack(root, 1)
+		return false
+	}
+	return true
+}
+
+func (r *Room) giveBackFile(root ident.Slot) {
+	r.Files.GiveBack()
+	r.fileShares.GiveBack(root, 1)
 }
 
 // NewBody returns an empty body that takes from the root's share.

@@ -108,7 +108,7 @@ func (s *Body) writeFile(p []byte, fileSize int64) (file *os.File, err error) {
 	}
 	file = s.file
 	if file == nil {
-		if !s.room.Files.Take() {
+		if !s.room.takeFile(s.diskRoot) {
 			return nil, ErrNoRoom
 		}
 		file, err = namelessFile()
@@ -119,7 +119,7 @@ func (s *Body) writeFile(p []byte, fileSize int64) (file *os.File, err error) {
 	if err != nil {
 		if file != s.file {
 			file.Close()
-			s.room.Files.GiveBack()
+			s.room.giveBackFile(s.diskRoot)
 		}
 		return nil, s.room.refuse("could not store a large body", err)
 	}
@@ -162,6 +162,13 @@ func (s *Body) ChargeTo(root ident.Slot) bool {
 	if !s.room.Disk.Take(root, s.diskTaken) {
 		return false
 	}
+	if s.file != nil {
+		if !s.room.fileShares.Take(root, 1) {
+			s.room.Disk.GiveBack(root, s.diskTaken)
+			return false
+		}
+		s.room.fileShares.GiveBack(s.diskRoot, 1)
+	}
 	s.room.Disk.GiveBack(s.diskRoot, s.diskTaken)
 	s.diskRoot = root
 	return true
@@ -199,7 +206,7 @@ func (s *Body) IsWhole() bool {
 func (s *Body) Forget() {
 	if s.file != nil {
 		s.file.Close()
-		s.room.Files.GiveBack()
+		s.room.giveBackFile(s.diskRoot)
 	}
 	if s.room != nil {
 		s.room.Memory.GiveBack(s.memoryRoot, s.memoryTaken)

@@ -128,20 +128,25 @@ func (p *permit) laterNoEffects(owner *apiv1.Declarations) string {
 // suspendedReadAge is the age at which a suspension no longer waits for a declared read.
 const suspendedReadAge = 6 * time.Second
 
+// holdsSuspension is false for a declared read that has lasted some seconds, since a subscription never ends.
+// Its permit stays open, so that its key can still get the answer.
+func (r *role) holdsSuspension(p *permit) bool {
+	return !p.admit().Read || r.leader.WallTime().UnixMilli()-p.timeMs < suspendedReadAge.Milliseconds() ||
+		!declared.At(r.declarations(), p.admit().Upstream()).GetReadsHaveNoEffects()
+}
+
 // readUnderWay returns the declaration by which a call has no effects, or "". That is safe to end while its holder may
 // still send. A read of a live holder is left to it, since its key would keep the end in place of the answer.
-// A suspension has no holder cut its call off, so it leaves a read only a few seconds: a subscription never ends.
 func (r *role) readUnderWay(p *permit, all *apiv1.Declarations) string {
 	owner := declared.At(all, p.admit().Upstream())
 	silent := r.holderState(p) == ident.HolderSilent
-	holdsSuspension := p.suspended && r.leader.WallTime().UnixMilli()-p.timeMs >= suspendedReadAge.Milliseconds()
 	switch later := p.laterNoEffects(owner); {
 	case p.hasNoEffects() && silent:
 		return string(p.admit().Declaration)
 	case p.hasNoEffects():
 	case later != "":
 		return later
-	case (silent || holdsSuspension) && p.admit().Read && owner.GetReadsHaveNoEffects():
+	case silent && p.admit().Read && owner.GetReadsHaveNoEffects():
 		return declared.Reads
 	}
 	return ""

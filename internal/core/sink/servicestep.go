@@ -114,7 +114,7 @@ func (r *role) takeAwaitServiceStep(request *pb.AwaitServiceStep, reply replica.
 func (r *role) answerServiceSteps(now replica.Instant) replica.Instant {
 	wake := replica.Never
 	r.service.waiters = slices.DeleteFunc(r.service.waiters, func(w serviceWaiter) bool {
-		draining := w.step.GetSuspended() && r.serviceSuspended() && r.permits.order.open > 0
+		draining := w.step.GetSuspended() && r.serviceSuspended() && r.oldestToHoldSuspension() != nil
 		if now < w.until && (draining || r.record.ServiceStep.GetStep() < w.step.GetStep()) {
 			wake = min(wake, w.until)
 			return false
@@ -125,17 +125,27 @@ func (r *role) answerServiceSteps(now replica.Instant) replica.Instant {
 	return wake
 }
 
-func (m *machine) serviceStepReached() *pb.ServiceStepReached {
+// oldestToHoldSuspension returns nil if no permit does.
+func (r *role) oldestToHoldSuspension() *permit {
+	for p := range r.permits.order.all() {
+		if r.holdsSuspension(p) {
+			return p
+		}
+	}
+	return nil
+}
+
+func (r *role) serviceStepReached() *pb.ServiceStepReached {
 	out := &pb.ServiceStepReached{
-		Applied: m.record.ServiceStep, OpenPermits: uint32(m.permits.order.open),
-		AbandonedPermits: uint32(len(m.strays.mayLand)), LostCallsEnded: m.strays.ended[m.names.lostCalls()],
+		Applied:          r.record.ServiceStep,
+		AbandonedPermits: uint32(len(r.strays.mayLand)), LostCallsEnded: r.strays.ended[r.names.lostCalls()],
 	}
-	if len(m.strays.mayLand) > 0 {
-		out.AbandonedAttemptId = m.strays.mayLand[0]
+	if len(r.strays.mayLand) > 0 {
+		out.AbandonedAttemptId = r.strays.mayLand[0]
 	}
-	for oldest := range m.permits.order.all() {
-		out.AttemptId, out.Carrier = m.names.AttemptID(oldest.attempt), oldest.carrier.String()
-		break
+	if oldest := r.oldestToHoldSuspension(); oldest != nil {
+		out.OpenPermits = uint32(r.permits.order.open)
+		out.AttemptId, out.Carrier = r.names.AttemptID(oldest.attempt), oldest.carrier.String()
 	}
 	return out
 }

@@ -6,9 +6,9 @@ Status: fixed.
 
 **Cause.** The sink left a live holder's read to that holder, and a holder cuts a read off only at a fence.
 
-**Fix.** Under a suspension, the leader ends the permit of a declared read once it is 6 s old, and the stream flows on. The declaration makes that safe at any age. The wait lets a quick read keep its answer for replays.
+**Fix.** A suspension passes over the permit of a declared read once it is 6 s old, and the stream flows on. The declaration makes that safe at any age.
 
-**Cost.** The retry of a slower read with a key gets 424.
+**What failed.** The first fix ended that permit, which [lost a slow read's answer](suspension-loses-reads-answer.md).
 
 **Rejected.** Cutting every stream at a suspension would leave the permits of writes open.
 
