@@ -527,16 +527,21 @@ func TestAnAnswerThatTheResolverFindsStillStartsItsJob(t *testing.T) {
 	plain.Jobs.Never = []string{"POST /runs"}
 	r.set(t, plain)
 	r.checkLedger(t, root, "committed")
+	const named = `{"outcome": "committed", "status": 202, "jobUrl": "/v1/jobs/7"}`
 	root = lose("Location", http.StatusAccepted, `{"state": "running"}`)
 	isHeld(root)
 	says(http.StatusAccepted, `{"state": "done"}`)
+	isHeld(root)
+	state.Store("done")
+	found.Store(named)
 	r.checkLedger(t, root, "committed")
 	for status, outcome := range map[string]string{"rejected": "refused", "broken": "unknown"} {
 		root = lose("Location", http.StatusAccepted, `{"state": "running"}`)
 		settings := followingJobs("Location")
 		settings.Jobs.Refused, settings.Jobs.Unknown = []string{"rejected"}, []string{"broken"}
 		r.set(t, settings)
-		says(http.StatusAccepted, `{"state": "`+status+`"}`)
+		state.Store(status)
+		found.Store(named)
 		r.checkLedger(t, root, outcome)
 	}
 }

@@ -1,11 +1,13 @@
 package outbound
 
 import (
+	"context"
 	"crypto/rand"
 	"log/slog"
 	"testing"
 	"time"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -42,7 +44,9 @@ func TestAShortFormerSecretWithholdsAnswersUntilItIsCalledPublic(t *testing.T) {
 func TestAnotherServicesTokenWithholdsAnAnswer(t *testing.T) {
 	const own, sibling, data = "4eC39HqLyjWDarjt", "Zr9Lx4Vb8Nc3Jd7Q", "5f1c0de2a9b84c7d"
 	node := sender(NewKeeper(slog.New(slog.DiscardHandler), nil))
-	node.siblings = siblingTokens{string(fingerprintOfToken(sibling)): true}
+	node.NoteWith(func(context.Context, *apiv1.NoteSecretsRequest) (*apiv1.NoteSecretsResponse, error) {
+		return &apiv1.NoteSecretsResponse{SiblingTokens: [][]byte{fingerprintOfToken(sibling)}}, nil
+	})
 	issue(node, own, time.Hour)
 	for text, isWithheld := range map[string]bool{
 		"token=" + sibling + ".": true, "Bearer " + data: true, data: false, "Bearer " + own: false,

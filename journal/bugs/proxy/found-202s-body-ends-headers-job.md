@@ -8,4 +8,6 @@ Status: fixed.
 
 **Fix.** That shortcut is removed. The job is polled, and the permit stays open if the finding does not name the job.
 
+**Cost.** A resolver that put the job's present status in that body must give `jobUrl` or `noJob`.
+
 **Test.** [The case](../../../test/cases/proxy/found-202s-body-ends-headers-job.py), and `TestAFindingEndsAPermitOnlyIfNoJobCanRun`.

@@ -3,7 +3,9 @@ package main
 // lifecycleMutants has the rules of model/suspend.pml, and those of expiry, finishing and blocks.
 var lifecycleMutants = []mutant{
 	{"SPAWN_WHILE_SUSPENDED", []edit{{shard + "births.go", "case isSuspended(record):", "case false:"}}},
-	{"ACK_WITH_OPEN_PERMIT", []edit{{sink + "suspend.go", " && len(open) > 0", " && false"}}},
+	{"ACK_WITH_OPEN_PERMIT", []edit{
+		{sink + "suspend.go", " && slices.ContainsFunc(open, r.holdsSuspension)", " && false"},
+	}},
 	{"ACK_ANY_STEP", []edit{
 		{sink + "suspend.go", "record.GetSuspensionStep() >= step.Step", "true"},
 		{sink + "suspend.go", "record.GetFenceIndex() != 0 || isSuspended(record)", "record.GetSuspensionStep() > 0"},
