@@ -4,11 +4,96 @@ Each entry has a status on its third line. A bug is *open*, *fixed in part*, *as
 [the promises](../../docs/promises.md#what-every-promise-assumes) leave it out, or *fixed*.
 An entry describes the code of its own time. `go test ./test/layout -update` writes this page.
 
+## adapters
+
+| bug | status |
+|---|---|
+| [A Celery chord is refused](adapters/chord-is-refused.md) | open |
+| [A job's retry doubles a write when its agent's parallel calls come in another order](adapters/parallel-tools-double-write-in-retry.md) | open |
+| [A failed write gets a new key if its delegate is tried again](adapters/retried-delegate-doubles-write.md) | open |
+| [A retry policy on an entrypoint repeats the writes of its finished tasks](adapters/retried-entrypoint-doubles-write.md) | open |
+| [A ToolNode's waiting tool repeats its write after the upgrade of the SDKs](adapters/toolnode-doubles-write-across-upgrade.md) | open |
+| [After an edit of the state, a node's corrected write got KEY_REUSED](adapters/corrected-state-cannot-write.md) | fixed in part |
+| [Jobs that BullMQ dropped as duplicates filled their root](adapters/dropped-duplicates-fill-root.md) | fixed in part |
+| [A retried job repeated the effects of its agent or graph](adapters/retried-job-repeats-agent.md) | fixed in part |
+| [A retried job failed for good because its finished agent was sealed](adapters/retry-meets-sealed-agent.md) | fixed in part |
+| [A retry that leaves out or reorders writes skips one, doubles one, or fails](adapters/retry-shifts-keys.md) | fixed in part |
+| [A suspension failed a BullMQ job whose worker had maxStartedAttempts](adapters/suspension-uses-up-started-attempts.md) | fixed in part |
+| [Two jobs with different ids could get one carrier](adapters/two-job-ids-share-one-carrier.md) | fixed in part |
+| [An agent with only unprotected tools ran on after a revoke](adapters/agent-runs-on-after-revoke.md) | fixed |
+| [In a job's retry, an agent's job got the carrier of a job with another id](adapters/agents-job-takes-other-jobs-carrier.md) | fixed |
+| [A write in needsApproval went out again when the approval came](adapters/approval-hook-writes-twice.md) | fixed |
+| [A middleware that recorded each attempt made a successful retry fail](adapters/audit-middleware-fails-retried-tool.md) | fixed |
+| [A TypeScript write whose answer broke off got a new key](adapters/broken-answer-doubles-write.md) | fixed |
+| [A LangChain callback handler wrote with another root's token](adapters/callback-handler-takes-other-roots-token.md) | fixed |
+| [The onFinish of an agent's call ran under a finished carrier](adapters/calls-onfinish-meets-sealed-agent.md) | fixed |
+| [A Celery error callback of the usual form could not use current()](adapters/celery-errback-has-no-carrier.md) | fixed |
+| [A task that a Celery hook sent shared its carrier with the chain's next task](adapters/celery-hooks-share-one-carrier.md) | fixed |
+| [A chain that a thread sent lost its fenced task](adapters/chain-from-thread-has-no-carrier.md) | fixed |
+| [A child's stop ended the run that had lent its token](adapters/childs-stop-ends-run-that-lent-its-token.md) | fixed |
+| [A live root's add hung while another root was suspended](adapters/debounced-add-waits-for-other-root.md) | fixed |
+| [An edit of a thread's state repeated the waiting node's writes](adapters/edited-state-doubles-write.md) | fixed |
+| [A write whose 303 led to a 404 got a new key](adapters/failed-read-after-303-doubles-write.md) | fixed |
+| [A failed upload gave its key to another upload](adapters/failed-upload-gives-key-to-next.md) | fixed |
+| [A chain's later task that was given its sender's headers ran under the sender's carrier](adapters/forwarded-headers-skip-chain-task.md) | fixed |
+| [A LangGraph agent that was killed and resumed repeated a write](adapters/graph-resumed-after-kill-doubles-write.md) | fixed |
+| [A guard settled a 4xx with Retry-After as refused for good](adapters/guard-makes-rate-limit-final.md) | fixed |
+| [A run whose node waited for an approval was finished, and lost to a seal](adapters/interrupted-graph-is-finished-and-sealed.md) | fixed |
+| [A BullMQ job whose id had been used before made no effect](adapters/job-id-used-again-is-skipped.md) | fixed |
+| [A guard dropped a settlement that got UNAUTHENTICATED](adapters/key-change-drops-settlement.md) | fixed |
+| [A Python write with key=None had no key](adapters/key-none-sends-write-without-key.md) | fixed |
+| [A lock file proved nothing about a killed process of Celery's pool](adapters/killed-pool-child-holds-revoke.md) | fixed |
+| [One GET was sent about 80 times](adapters/one-read-is-sent-a-hundred-times.md) | fixed |
+| [A chain's later Celery task failed for good if the authority was away](adapters/outage-fails-chain-despite-retries.md) | fixed |
+| [An AI SDK agent's parallel tool calls with one id became one effect](adapters/parallel-calls-with-one-id-merge.md) | fixed |
+| [A run hung on a paused proxy, although it knew two healthy ones](adapters/paused-proxy-hangs-runs.md) | fixed |
+| [A Celery chain with a plain task between fenced ones stopped half way](adapters/plain-task-breaks-fenced-chain.md) | fixed |
+| [A model call that waited in LangChain's queue was sent with another root's token](adapters/queued-model-call-takes-other-roots-token.md) | fixed |
+| [A fenced RealtimeAgent could not connect](adapters/realtime-agent-is-refused.md) | fixed |
+| [A rebound agent got REVOKED once its sibling had met the revoke](adapters/rebound-agent-ends-with-its-sibling.md) | fixed |
+| [A rebound agent with a checkpointer ended with its revoked run](adapters/rebound-graph-agent-ends-with-its-run.md) | fixed |
+| [A refusal of the read after a 303 was reported as the write's](adapters/refused-read-after-303-denies-write.md) | fixed |
+| [A Request that was given as options turned a DELETE into a GET](adapters/request-as-options-turns-delete-into-get.md) | fixed |
+| [A job that resumed its thread skipped the write of a subgraph without checkpoints](adapters/resumed-job-skips-subgraphs-write.md) | fixed |
+| [A retried run finished the carrier of its queued job](adapters/retried-debounce-finishes-queued-job.md) | fixed |
+| [A retried node's subgraph returned the answer that the node had refused](adapters/retried-node-gets-subgraphs-old-answer.md) | fixed |
+| [A subgraph's retry repeated the writes of its finished nodes](adapters/retried-subgraph-doubles-write.md) | fixed |
+| [A retried tool met its own sub-agent sealed](adapters/retried-tool-meets-sealed-sub-agent.md) | fixed |
+| [LangGraph's retry policy started a stopped agent under a new carrier](adapters/retry-policy-revives-stopped-agent.md) | fixed |
+| [An agent that other middleware sent back to its model was already finished](adapters/reviewed-agent-is-finished-too-soon.md) | fixed |
+| [A conditional edge's write got the key of its node's write](adapters/router-shares-its-nodes-keys.md) | fixed |
+| [A run that a plain agent's tool started was never finished](adapters/run-inside-plain-agent-never-finishes.md) | fixed |
+| [A run that a plain graph's node opened skipped a write, or was refused](adapters/run-inside-plain-node-skips-write.md) | fixed |
+| [A fenced SandboxAgent's second turn failed as INVALID](adapters/sandbox-agents-second-turn-fails.md) | fixed |
+| [The SDKs said that an overruled suspension went on](adapters/sdk-says-ended-suspension-goes-on.md) | fixed |
+| [Two resumptions in one turn of the model gave their guardrails the same keys](adapters/second-approval-reuses-guardrails-key.md) | fixed |
+| [A job's OpenAI agent with a session repeated its write in a retry](adapters/session-doubles-retried-agents-write.md) | fixed |
+| [A signal did not end an agent's wait for a suspension at its start](adapters/signal-does-not-end-suspended-wait.md) | fixed |
+| [A stopped agent's approved call ran under an earlier turn's carrier](adapters/stopped-agent-acts-after-approval.md) | fixed |
+| [A stopped agent got a new carrier when its ToolNode was retried](adapters/stopped-agent-swaps-carrier-in-toolnode.md) | fixed |
+| [A stopped agent's hand-off hook wrote under the next agent's carrier](adapters/stopped-agents-handoff-hook-acts.md) | fixed |
+| [A fenced agent's other middleware wrote under the caller's carrier](adapters/stopped-agents-middleware-acts-as-its-caller.md) | fixed |
+| [Two Python generators that streamed inside their runs swapped their roots](adapters/streaming-generators-swap-roots.md) | fixed |
+| [A Python subgraph with its own settings skipped its write after a resumption](adapters/subgraph-with-own-settings-skips-write.md) | fixed |
+| [A suspended job added its jobs again every 2 s](adapters/suspended-job-floods-its-queue.md) | fixed |
+| [A suspended Celery task sent its chain again every 2 s](adapters/suspension-floods-plain-tasks.md) | fixed |
+| [After a suspension, a job's parallel writes went one at a time and timed out](adapters/suspension-makes-parallel-writes-time-out.md) | fixed |
+| [A suspension made a Celery task lose what it had taken from its arguments](adapters/suspension-resends-changed-arguments.md) | fixed |
+| [A Python write that asyncio had timed out got a new key](adapters/timed-out-async-write-doubles.md) | fixed |
+| [A graph with a ToolNode skipped a write after each resumption](adapters/toolnode-resume-skips-write.md) | fixed |
+| [The subgraphs of parallel tool calls swapped their keys in a retry](adapters/toolnodes-subgraphs-swap-keys.md) | fixed |
+| [An AI SDK agent that trimmed its history skipped its later writes](adapters/trimmed-history-skips-writes.md) | fixed |
+| [A BullMQ job lost its carrier when its producer updated it](adapters/updated-job-loses-its-carrier.md) | fixed |
+
 ## archive
 
 | bug | status |
 |---|---|
 | [An idle group repairs a loss in the store only once every group answers](archive/idle-group-waits-to-repair.md) | open |
+| [A root acts after the wait for the archive, although its revoke came during the wait](archive/no-revoke-while-store-is-down.md) | open |
+| [While the store fails, a repeated stop names a later root's revoke](archive/repeated-stop-names-later-roots-revoke.md) | open |
+| [With the store down, a stop with an abandoned permit stayed pending and named no wait](archive/abandoned-stop-stays-pending.md) | fixed in part |
+| [An acknowledged stop was answered as forced once its root was archived or restored](archive/acknowledged-stop-turns-forced.md) | fixed in part |
 | [A restore lacked amendments from before the time that it called known](archive/restore-lacks-known-amendment.md) | fixed in part |
 | [After a restore, an `unknown` row cannot be amended](archive/restored-unknown-cannot-be-amended.md) | assumed |
 | [A rollback of every replica that no archive has seen](archive/rollback-without-a-witness.md) | assumed |
@@ -19,9 +104,12 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Amended rows were plain `unknown` again once their root had left](archive/amended-list-forgotten-in-archive.md) | fixed |
 | [An amendment got no revision until somebody asked](archive/amendment-lost-in-restore.md) | fixed |
 | [Nodes with users of their own could not share a directory](archive/archive-directory-users.md) | fixed |
+| [A descendant made its effect after a pending stop was called acknowledged](archive/archived-root-acknowledges-pending-stop.md) | fixed |
+| [A forced stop turned into a success with no indeterminate carrier](archive/archived-root-turns-forced-stop-into-success.md) | fixed |
 | [With the store down, a token was called stopped while its call could land](archive/archived-token-called-stopped.md) | fixed |
 | [After an accepted loss, `audit` failed for good](archive/audit-fails-after-accepted-loss.md) | fixed |
 | [A restored audit log lacked its first events, and an incident crashed the shard](archive/audit-gap-crashes-restore.md) | fixed |
+| [A restored cluster could not take a backup of its archive from before the restore](archive/backup-from-before-restore-is-refused.md) | fixed |
 | [After an accepted loss, `archive check` exited 3 for good](archive/check-fails-for-good-after-accepted-loss.md) | fixed |
 | [Without a retired key, `archive check` never found the archive sound](archive/check-never-sound-without-retired-key.md) | fixed |
 | [Commands blamed a timeout when the archive lacked a root](archive/commands-hide-missing-archive.md) | fixed |
@@ -29,10 +117,15 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Decay goes unseen, and rows of version 1 are only partly checked](archive/decay-and-first-format.md) | fixed |
 | [One down partition kept a whole shard out of the restore points](archive/down-partition-stops-restore-points.md) | fixed |
 | [A restore that met a full disk blocked every later one](archive/failed-claim-blocks-restore.md) | fixed |
+| [A forced stop was acknowledged once its birth root was archived](archive/forced-stop-turns-acknowledged.md) | fixed |
 | [A node never stopped while the archive's directory hung](archive/hung-directory-blocks-stop.md) | fixed |
 | [Showing an incident after an accepted loss killed the authority's nodes](archive/incident-of-lost-block-panics.md) | fixed |
 | [After an accepted loss, an incident with a lost root could not be shown or searched](archive/incidents-fail-after-accepted-loss.md) | fixed |
+| [A restore whose copy of the archive was interrupted could not be run again](archive/interrupted-restore-cannot-be-repeated.md) | fixed |
 | [A restore forgot which keys had used a live root](archive/issuer-lost-in-restore.md) | fixed |
+| [A kept revoke cut epochs that began after its call had ended](archive/kept-revoke-cuts-newer-epoch.md) | fixed |
+| [One root's kept revoke stopped its whole shard](archive/kept-revoke-stalls-other-roots.md) | fixed |
+| [A leaked key cut roots after its own revoke had been kept](archive/key-outruns-its-kept-revoke.md) | fixed |
 | [A restore's "known until" fell far behind in rolling restarts](archive/known-until-lags.md) | fixed |
 | [Old roots left for the archive before they were indexed](archive/labels-lost-after-upgrade.md) | fixed |
 | [A member that stayed up, and lagged, let two rolled-back members skip the check](archive/lagging-member-clears-rollback.md) | fixed |
@@ -47,47 +140,70 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [After the newest disks were put back, other nodes ignored the group's leaders](archive/newest-disks-are-ignored.md) | fixed |
 | [`status` was healthy although a node had missed `archive set`](archive/node-without-archive-is-healthy.md) | fixed |
 | [A restore from 0.4.0's archive did not say that open calls are missing](archive/old-archive-lacks-open-calls-unsaid.md) | fixed |
+| [After a restore from a backup, the old nodes started again and committed](archive/old-cluster-acts-after-restore.md) | fixed |
 | [An old cluster that cannot reach the store runs on beside its restore](archive/old-cluster-runs-on.md) | fixed |
 | [An old root was found only by the exact case of an address](archive/old-roots-by-exact-case.md) | fixed |
 | [With an old trust file, `--older-point` left out history that was whole](archive/older-point-skips-whole-history.md) | fixed |
 | [A restore had no trace of an open permit](archive/open-permit-vanishes.md) | fixed |
+| [A pending stop was acknowledged once its carrier's birth root had left for the archive](archive/pending-stop-turns-acknowledged.md) | fixed |
+| [A refused call erased a restored root's warning that a call may still land](archive/recall-erases-mark-of-open-call.md) | fixed |
 | [One late spawn under a large archived root panicked each leader](archive/recall-of-large-epoch-crashes.md) | fixed |
 | [Receipt ids began again at 1 after a restore](archive/receipt-ids-repeat.md) | fixed |
+| [A rehearsed cluster claimed the archive of its silent original](archive/rehearsal-claims-silent-original.md) | fixed |
 | [A leaked key that was removed from the trust file was believed again](archive/removed-key-comes-back.md) | fixed |
 | [A restart put the note of a move into a backup at the archive's old place](archive/restart-notes-backup-at-old-place.md) | fixed |
+| [After a restore, a stop was acknowledged while a child's call could still land](archive/restore-acknowledges-stop-with-childs-open-call.md) | fixed |
 | [A restore said that a whole ledger lacked rows](archive/restore-calls-whole-ledger-missing.md) | fixed |
 | [A restore dropped allow lists, providers and undelivered events](archive/restore-drops-restrictions-and-events.md) | fixed |
 | [A restore dropped the audit log's events about the cluster's setup](archive/restore-drops-setup-events.md) | fixed |
 | [A restore dropped the audit log's reports on providers' signals](archive/restore-drops-signal-reports.md) | fixed |
+| [After a restore, a step's acknowledged stop was forced](archive/restore-forces-steps-stop.md) | fixed |
 | [A restore changed upstream keys, so a repeat paid twice](archive/restore-forgets-header-lists.md) | fixed |
 | [A restore from the place that the archive had left lacked all later history](archive/restore-from-former-place.md) | fixed |
+| [A restore left a named archive unclaimed without a word](archive/restore-hides-unclaimed-archive.md) | fixed |
 | [A restore in the middle of a move called rows lost that the old place had](archive/restore-in-a-move-hides-old-place.md) | fixed |
+| [After a restore, `verify --seals` failed for a root that was sealing](archive/restore-lacks-a-seal.md) | fixed |
 | [A restore printed the old upstream's resolver for the new one](archive/restore-prints-old-resolver.md) | fixed |
+| [The commands that a restore printed split a job's final status](archive/restore-prints-split-settings.md) | fixed |
 | [After a restore, a report hid that a rebound carrier's call might still land](archive/restore-report-hides-open-call.md) | fixed |
 | [A restore brought back a declaration that had been withdrawn](archive/restore-revives-declaration.md) | fixed |
 | [A restore took nothing over, and said that the old tokens were dead](archive/restore-takes-nothing-over.md) | fixed |
 | [`verify` called a restored root's final revoke pending](archive/restored-bundle-called-pending.md) | fixed |
 | [A restored certificate named a holder that the restore lacked](archive/restored-certificate-names-lost-holder.md) | fixed |
 | [`verify` called a restored cluster's own export forged](archive/restored-export-fails-verify.md) | fixed |
+| [After a restore, a stop was acknowledged although its carrier's call was open at the loss](archive/restored-stop-passes-over-open-call.md) | fixed |
 | [After a restore, an amendment denied that the effect existed](archive/restored-unknown-not-found.md) | fixed |
 | [`rotate signing retire` passed before a restore could do without the old keys](archive/retire-passes-before-the-store-has-it.md) | fixed |
 | [The retry of a redirected request got `KEY_REUSED` once its root was archived, or if its location was long](archive/retry-after-307-of-archived-root.md) | fixed |
+| [A node that missed a move of the archive wrote to the old place](archive/returning-node-writes-to-old-archive.md) | fixed |
 | [Revoking a key on old disks hid the control group's rollback](archive/revoke-hides-control-rollback.md) | fixed |
+| [A second restore's claim stopped no old node](archive/second-restores-claim-stops-no-old-node.md) | fixed |
 | [A corrected move forgot where the nodes were writing](archive/second-set-forgets-old-place.md) | fixed |
+| [A sink's node promised a revoke that it could not make in time](archive/sink-cannot-hold-views.md) | fixed |
+| [A root full of stopped carriers refused spawns for good while the store was down](archive/spawns-refused-while-store-is-down.md) | fixed |
 | [Disks that were rolled back one machine after another skipped the rollback check](archive/staggered-rollback.md) | fixed |
 | [Fetching a certificate made a suspect shard acknowledge a revoke](archive/suspect-shard-acknowledges.md) | fixed |
+| [A suspension succeeded although a lost cluster's call was open](archive/suspension-misses-lost-services-call.md) | fixed |
 | [A request that needed two archived epochs was never answered](archive/two-recalls-never-meet.md) | fixed |
 | [Four places took the store's state for granted](archive/unchecked-answers-of-the-store.md) | fixed |
 | [One unreadable page of the control group's log stopped all restore points](archive/unreadable-page-stops-points.md) | fixed |
+| [A period's bundle lacked a revoked root that a restore had ended](archive/whole-bundle-lacks-restored-root.md) | fixed |
 
 ## authority
 
 | bug | status |
 |---|---|
 | [No certificate just after an acknowledgement](authority/no-certificate-after-acknowledgement.md) | open |
+| [After a rebind back to the birth root, children were still born under the other root](authority/rebind-back-changes-nothing.md) | fixed in part |
+| [An identity's repeated CreateRoot is refused](authority/repeated-create-by-identity-is-refused.md) | fixed in part |
+| [A revoke ended a step whose parent lived on, although the new root was empty](authority/step-ends-before-parent.md) | fixed in part |
+| [An authority that was low on disk refused every stop](authority/stop-is-refused-in-an-incident.md) | fixed in part |
+| [After the upgrade, a stop spared a grandchild that 0.6.0 had rebound](authority/upgraded-stop-spares-moved-grandchild.md) | fixed in part |
+| [`GetActivity` showed a job as idle if it was sealed during the call](authority/activity-shows-sealed-job-idle.md) | fixed |
 | [An amended effect was offered for amending again](authority/amend-lists-amended.md) | fixed |
 | [An early amendment left lists stale](authority/amended-before-final.md) | fixed |
 | [An amendment gave no event](authority/amendment-gets-no-revision.md) | fixed |
+| [The audit log recorded the resume of a service that was not resumed](authority/audit-invents-a-services-resume.md) | fixed |
 | [A block revoked newer roots, and called them live](authority/block-calls-revoked-roots-live.md) | fixed |
 | [A label in the other Unicode form matched nothing](authority/block-unicode-form.md) | fixed |
 | [A bundle passed with data in a directory's entry](authority/bundle-hides-data-in-a-directory.md) | fixed |
@@ -95,24 +211,36 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A request id that had matched nothing was forgotten](authority/empty-first-set-not-fixed.md) | fixed |
 | [An empty scope was no limit at all](authority/empty-scope.md) | fixed |
 | [An empty field widened a revoke, a suspension or a resume](authority/empty-selector-field-widens.md) | fixed |
+| [A rebound carrier's finish under a suspended root got OUTCOME_UNKNOWN](authority/finish-under-suspended-holder-is-unknown.md) | fixed |
+| [A bundle was called whole although it lacked a stopped carrier with an unknown outcome](authority/finished-carriers-stop-is-in-no-bundle.md) | fixed |
 | [A search for a root that had finished found none of its incidents](authority/finished-root-hides-its-incident.md) | fixed |
+| [A rebound carrier's step was refused as soon as its new root was full](authority/full-new-root-refuses-step.md) | fixed |
+| [A stop stayed half done for good, and its carrier went on committing](authority/half-done-stop-calls-live-carrier-revoked.md) | fixed |
+| [A Resume that had ended nothing got OVERRULED](authority/idle-resume-is-overruled.md) | fixed |
 | [A list of incidents since before 1970 never ended](authority/incidents-before-1970-spin.md) | fixed |
 | [A list of incidents until a time counted later cuts](authority/incidents-until-counts-later-cuts.md) | fixed |
 | [A resume answered INVALID after it had let roots run](authority/invalid-resume-resumes.md) | fixed |
 | [A revoke got `KEY_REUSED`, and its block stood](authority/key-reused-leaves-block.md) | fixed |
 | [A label's name in the other Unicode form was missed by a revoke and its block](authority/label-name-in-other-unicode-form.md) | fixed |
+| [A late attempt of Renew undid a later renewal](authority/late-renewal-expires-renewed-root.md) | fixed |
+| [A late retry of a service's resume ended a newer suspension](authority/late-resume-ends-newer-suspension.md) | fixed |
 | [A leaked token was called stopped while its call could land](authority/leaked-token-exit-0.md) | fixed |
 | [A finished run that had left was missing from its incident](authority/left-root-escapes-incident.md) | fixed |
+| [A limited key listed the permits of another key's epoch](authority/limited-key-lists-foreign-permits.md) | fixed |
 | [A limited revoker that could read all stopped nothing by label](authority/limited-revoker-with-auditor.md) | fixed |
 | [During an upgrade, a list by a label with K missed a root that had the Kelvin sign](authority/list-misses-kelvin-sign.md) | fixed |
+| [A key's first revoke spared roots, because another key had used its request id](authority/other-keys-request-id-spares-roots.md) | fixed |
 | [Page tokens named other issuers' roots](authority/page-token-names-foreign-roots.md) | fixed |
 | [A pending revoke hid a failure from scripts](authority/pending-hides-exit-1.md) | fixed |
 | [A pending revoke did not name a carrier that went on](authority/pending-report-names-no-survivor.md) | fixed |
 | [After a restore, a root whose revoke was pending had no incident](authority/pending-revoke-loses-its-incident.md) | fixed |
+| [An identity passed the revoke and the block of its label by Reauthorize](authority/reauthorize-passes-identitys-label.md) | fixed |
 | [The Go client's RebindBatch denied a rebind that had happened](authority/rebind-batch-denies-earlier-attempt.md) | fixed |
 | [The Go client's Rebind denied what it had rebound](authority/rebind-forgets-earlier-attempts.md) | fixed |
 | [A refused `permit abandon` had abandoned a permit](authority/refused-abandon-abandons.md) | fixed |
 | [An `Unblock` got `NOT_FOUND`, and lifted a new block at one shard](authority/refused-unblock-lifts-block.md) | fixed |
+| [A repeated stop was acknowledged while a child's call was open](authority/repeated-stop-is-falsely-acknowledged.md) | fixed |
+| [The report said that a stopped carrier still acts](authority/report-says-stopped-carrier-still-acts.md) | fixed |
 | [A revoke of exact epochs did not read its request id](authority/request-id-of-exact-epochs.md) | fixed |
 | [The same revoke again cut newer roots at a shard that had been silent](authority/rerun-cuts-newer-roots.md) | fixed |
 | [After a restore, the same `revoke --out` destroyed the saved certificate](authority/rerun-overwrites-final-certificate.md) | fixed |
@@ -122,18 +250,47 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A root's id was read as a token](authority/root-id-read-as-secret.md) | fixed |
 | [A scope of every request and every tool covered atomic effects](authority/scope-covers-atomic-effects.md) | fixed |
 | [Only the first token on a line was revoked](authority/second-token-on-a-line.md) | fixed |
+| [`revoke --carrier` hung and cut nothing while the shard of a former root was down](authority/silent-shard-keeps-stop-from-cutting.md) | fixed |
 | [Slips at the command line exited 0](authority/slips-exit-0.md) | fixed |
 | [`--out` left a lost cluster's certificate as the proof of a pending epoch](authority/stale-final-beside-provisional.md) | fixed |
 | [A call about a healthy shard's root failed for another shard's fault](authority/stop-by-name-needs-other-shard.md) | fixed |
+| [A stop neither fenced nor named a descendant that was born under another root](authority/stop-misses-descendant-born-elsewhere.md) | fixed |
+| [The stop of a finished carrier waited for a sibling's permit, and was then forced](authority/stop-of-finished-carrier-takes-siblings-fate.md) | fixed |
+| [The preview of a sealed carrier's stop called its live root revoked](authority/stop-preview-calls-live-root-revoked.md) | fixed |
+| [A child acted after its parent's stop was acknowledged](authority/stop-spares-moved-child.md) | fixed |
+| [A stop under a finished run was in no incident](authority/stop-under-ended-root-is-in-no-bundle.md) | fixed |
+| [A stop's report hid a descendant if one of the carrier's roots was revoked](authority/stop-under-revoked-root-hides-descendant.md) | fixed |
+| [A stopped or sealed carrier was told that its live root is revoked](authority/stopped-carrier-is-told-its-root-is-revoked.md) | fixed |
+| [A stopped step held up the revoke of a root that it never had](authority/stopped-step-holds-new-roots-revoke.md) | fixed |
+| [A stream gave certificates after its trust was removed](authority/stream-outlives-removed-trust.md) | fixed |
 | [A very late copy of a Suspend acted again](authority/suspend-repeats-when-very-late.md) | fixed |
+| [A stop sent the operator to a tree that lacked the descendants](authority/tree-lacks-descendants-that-stop-refers-to.md) | fixed |
+| [A workload ended the operator's suspension of its own root](authority/workload-ends-operators-suspension.md) | fixed |
+
+## edges
+
+| bug | status |
+|---|---|
+| [Behind a balancer, a Go client stayed at a cut-off edge](edges/client-stays-at-cut-off-edge.md) | fixed in part |
+| [An edge with a certificate for its balancer's name blocked a rotation of the CA](edges/balancers-certificate-blocks-rotation.md) | fixed |
+| [A Go client never left an edge whose zone was cut off](edges/client-stays-in-cut-off-zone.md) | fixed |
+| [An edge that was added again lost the operator's certificate and data directory](edges/edge-added-again-loses-its-certificate.md) | fixed |
+| [Through an edge, a token that was too large was called an unknown API key](edges/edge-calls-large-token-unknown-key.md) | fixed |
+| [A good commit got `FORBIDDEN` because it shared a batch with another service's call](edges/mixed-batch-gets-forbidden.md) | fixed |
+| [In an outage, an edge closed JSON callers' connections each second without notice](edges/outage-closes-hot-connections-unannounced.md) | fixed |
+| [A short outage moved an edge to one odd node's settings for good](edges/outage-moves-edge-to-odd-nodes-settings.md) | fixed |
+| [An edge whose public URL was its service's host answered 404 to every proxied call](edges/public-name-answers-404-for-upstream.md) | fixed |
+| [Behind a balancer, the Python and TypeScript clients stayed at a cut-off edge](edges/sdks-stay-at-cut-off-edge.md) | fixed |
 
 ## mcp
 
 | bug | status |
 |---|---|
 | [A stdio server's list of tools once did not come](mcp/mcp-listing-hung-once.md) | open |
+| [A process was evicted between two rounds of a call](mcp/eviction-between-rounds-uses-up-key.md) | fixed in part |
 | [A revoke locked a rebound carrier out of a stdio server](mcp/mcp-rebound-carrier-locked-out.md) | fixed in part |
 | [Helpers that the gateway did not wait for](mcp/mcp-unseen-helpers.md) | assumed |
+| [A failed read's helper acted after the acknowledgement](mcp/failed-read-starts-helper.md) | fixed |
 | [`--finished-within` ended a running MCP task whose announcement was lost](mcp/finished-within-ends-task-with-lost-answer.md) | fixed |
 | [A gateway that was given another tool server kept the service's declarations](mcp/gateway-upstream-keeps-declarations.md) | fixed |
 | [A service stayed held after `service set` had ended](mcp/hold-outlives-its-command.md) | fixed |
@@ -189,53 +346,104 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A list of tools without a token was refused after observe mode](mcp/mcp-tools-list-refused-after-observe.md) | fixed |
 | [The helper of a task that nobody asked for acted after the acknowledgement](mcp/mcp-unasked-task-leaves-helper-uncovered.md) | fixed |
 | [Another task with the same id could settle a permit](mcp/mcp-undated-task-settled-by-another.md) | fixed |
+| [One call's end threw away another's confirmation](mcp/parallel-call-discards-confirmation.md) | fixed |
+| [The gateway declined a rebound carrier's question](mcp/rebound-tasks-question-is-declined.md) | fixed |
+| [A seal cancelled a live root's task](mcp/seal-cancels-waiting-task.md) | fixed |
+| [A stale view threw away a person's confirmation](mcp/stale-view-discards-confirmation.md) | fixed |
+| [A suspension threw away an agent's confirmation](mcp/suspension-discards-agents-confirmation.md) | fixed |
+| [A withheld task held the revoke until a person came](mcp/withheld-task-needs-person.md) | fixed |
 
 ## operating
 
 | bug | status |
 |---|---|
+| [A copy that no offline move has marked still passes for the original](operating/unmarked-copy-acts-on-original.md) | open |
+| [The console stopped the wrong agents, or said what was not so](operating/console-untruths.md) | fixed in part |
+| [A backup under test acknowledged the original's revoke](operating/copy-acknowledges-originals-revoke.md) | fixed in part |
+| [The advice for a repeated `--claim` widened a trust](operating/advice-on-two-groups-widens-trust.md) | fixed |
+| [`permit amend --from DIR` amended the effects of carriers outside the incident](operating/amend-from-directory-takes-strangers.md) | fixed |
+| [`permit amend` ignored a second column of outcomes](operating/amend-ignores-second-outcome-column.md) | fixed |
+| [`permit amend` refused the row of a key that had been retried](operating/amend-refuses-row-of-retried-key.md) | fixed |
+| [One ledger row with fewer columns amended every unknown effect of its root](operating/amend-takes-rows-for-whole-root.md) | fixed |
 | [`status` and `safe-to-restart` took a node that answers for fit](operating/answering-is-not-fitness.md) | fixed |
 | [A busy node was taken for stopped, and cut off from its calls](operating/busy-node-taken-for-stopped.md) | fixed |
+| [`revoke` said that a carrier stops only with its whole root](operating/carriers-id-is-told-to-revoke-root.md) | fixed |
 | [Four commands left something out](operating/commands-leave-things-unsaid.md) | fixed |
-| [The console stopped the wrong agents, or said what was not so](operating/console-untruths.md) | fixed |
+| [The console lifted a newer block, or ended a newer suspension of a service, than it had shown](operating/console-ends-newer-block-or-suspension.md) | fixed |
+| [A backup under test ended the original's suspension of a service](operating/copy-ends-originals-suspension.md) | fixed |
+| [Commands with a copy's cluster file acted on the original](operating/copys-commands-act-on-original.md) | fixed |
 | [dev deleted the operator's new key](operating/dev-forgets-new-operator-key.md) | fixed |
 | [dev overwrote its only operator key](operating/dev-loses-operator-key.md) | fixed |
 | [A distrusted key came back into trust.json](operating/distrusted-key-returns-to-trust-file.md) | fixed |
 | [A distrusted key of a lost cluster came back into trust.json](operating/earlier-key-returns-to-trust-file.md) | fixed |
+| [An edge that was removed and added again kept its old port and services](operating/edge-added-again-keeps-old-settings.md) | fixed |
+| [An edge with a certificate of its own passed for silent](operating/edge-with-own-certificate-passes-for-silent.md) | fixed |
+| [`incident show` exited 0 while an effect could still land](operating/incident-show-exits-0-while-pending.md) | fixed |
+| [The keeper overwrote the nodes' keys with those of an older backup](operating/keeper-overwrites-newer-keys.md) | fixed |
+| [A late attempt of SetService brought back a withdrawn scope](operating/late-service-set-widens-scope.md) | fixed |
 | [A node died, or froze, with the reader of its log](operating/log-reader-gone.md) | fixed |
 | [A node whose log was not being read froze its replicas](operating/log-reader-stalled.md) | fixed |
+| [A mistyped carrier spoiled an incident's directory for good](operating/mistyped-stop-spoils-directory.md) | fixed |
 | [Moving nodes back after `set-address --offline` stopped every service](operating/moving-back-after-offline-move.md) | fixed |
+| [A new revoke exited 0 and stopped nothing, after an earlier one had ended as pending](operating/new-revoke-takes-ended-revokes-set.md) | fixed |
 | [Commands for nodes let mistakes through](operating/node-commands-let-mistakes-through.md) | fixed |
 | [A node that was removed elsewhere still got new keys](operating/node-removed-elsewhere-stays-in-plan.md) | fixed |
+| [One offline move locked the operator's directory out of the running cluster](operating/offline-move-locks-operator-out.md) | fixed |
+| [An offline move wrote files with which no node of 0.6.0 could start](operating/offline-move-locks-out-old-nodes.md) | fixed |
+| [`verify` exited 0 for an old bundle that lacked a root](operating/old-bundle-lacks-a-root.md) | fixed |
+| [An old copy of the directory sent new nodes to the archive's old place](operating/old-copy-adds-service-at-old-archive.md) | fixed |
+| [`edge remove` in an old copy left the edge's key valid](operating/old-copy-removes-edge-and-leaves-key.md) | fixed |
+| [An old copy of the directory took a shared service from a node](operating/old-copy-takes-service-from-node.md) | fixed |
 | [`archive set` took an unknown CA for a cluster that is down](operating/old-directory-after-tls-rotation.md) | fixed |
 | [`set-address --offline` in an old copy undoes a rotation](operating/old-directory-offline-address.md) | fixed |
 | [`node replace` in an old copy removed the node, and then failed at every repeat](operating/old-directory-replace-never-ends.md) | fixed |
 | [An old copy of the directory undid a rotation](operating/old-directory-undoes-rotation.md) | fixed |
 | [`archive set` in an old copy undoes a rotation while the cluster is down](operating/old-directory-while-down.md) | fixed |
 | [`archive set` took a refused API key for a cluster that is down](operating/old-directory-with-revoked-key.md) | fixed |
+| [After an older trust.json was put back, an active key stayed out of it unseen](operating/older-trust-file-loses-active-key.md) | fixed |
+| [A marked copy acknowledged a revoke that was made with the original's cluster file](operating/originals-revoke-goes-to-marked-copy.md) | fixed |
+| [`--from DIR` left out the carriers' stops in that directory](operating/out-directory-forgets-carriers-stop.md) | fixed |
 | [Pages that disagreed with each other, or with the code](operating/pages-and-code-disagreed.md) | fixed |
+| [A paused edge brought back a removed trust, a withdrawn declaration or observe mode](operating/paused-edge-undoes-later-change.md) | fixed |
+| [A name such as `db1.e30.example.com` was taken for a token](operating/plain-name-is-taken-for-token.md) | fixed |
 | [Prune could delete a row whose permit was open](operating/prune-trusts-one-nodes-map.md) | fixed |
 | [The README's go get did not give a program that builds](operating/readme-go-get.md) | fixed |
+| [`rotate reclaim` gave up a key that sinks had loaded](operating/reclaim-misses-loaded-key.md) | fixed |
 | [A refused `service add` used up the service's name](operating/refused-service-add-burns-name.md) | fixed |
+| [After a removal from elsewhere, an offline move left the cluster down](operating/removal-elsewhere-breaks-offline-move.md) | fixed |
+| [A repair left no line in the log](operating/repair-leaves-no-line.md) | fixed |
+| [A repeated filter dropped its first value](operating/repeated-flag-drops-its-first-value.md) | fixed |
 | [A repeated `service add` made another key under the same id](operating/repeated-service-add-makes-other-key.md) | fixed |
 | [A repeated `service add` made another key while the service had no leader](operating/repeated-service-add-without-leader.md) | fixed |
 | [Replacing a running sink stranded its proxied calls](operating/replace-strands-proxied-calls.md) | fixed |
 | [A node that was replaced during a move left its packs behind](operating/replaced-node-skips-move.md) | fixed |
+| [`resume` exited 0 while the root's service still refused it](operating/resume-exits-0-at-suspended-service.md) | fixed |
 | [A key was reported retired while it was still the active one](operating/retire-without-use.md) | fixed |
 | [A retired signing key stayed in the operator's directory](operating/retired-signing-key-stays-in-directory.md) | fixed |
 | [A revoked API key started an epoch, and got its token](operating/revoked-key-gets-new-root.md) | fixed |
 | [A revoked key got profiles from a node that was cut off](operating/revoked-key-profiles-cut-off-node.md) | fixed |
 | [A revoked key still got certificates on an open stream](operating/revoked-key-stream.md) | fixed |
 | [A rotation during an upgrade wrote keys that old nodes could not read](operating/rotate-in-upgrade-stops-old-nodes.md) | fixed |
+| [A rotation put a removed key back into trust.json](operating/rotation-trusts-removed-key-again.md) | fixed |
 | [`safe-to-restart` said yes while another member was stopping](operating/safe-to-restart-beside-stopping-node.md) | fixed |
 | [`safe-to-restart` said yes although the two remaining members could not reach each other](operating/safe-to-restart-with-broken-link.md) | fixed |
 | [Nodes that were started before `bootstrap` got advice that went in a circle](operating/serve-before-bootstrap.md) | fixed |
 | [A new service had two replicas of a partition on one machine](operating/service-add-two-replicas-on-one-machine.md) | fixed |
 | [A second wrong address passed while its partition held an election](operating/set-address-during-an-election.md) | fixed |
+| [`node set-address` left the old URLs in every `edge.json`](operating/set-address-leaves-edges-behind.md) | fixed |
+| [A silent shard turned a root's row into a comment](operating/silent-shard-turns-row-into-comment.md) | fixed |
+| [A sorted list spared a root whose id begins with #](operating/sorted-list-spares-root-with-hash.md) | fixed |
 | [`safe-to-restart` said yes while a follower's disk was stalled](operating/stalled-disk-safe-to-restart.md) | fixed |
 | [With one broken link, `status` called a serving node silent](operating/status-calls-linked-node-dead.md) | fixed |
+| [Stopping a backup under test made the original refuse every API key](operating/stopped-copy-locks-original-out.md) | fixed |
+| [A report counted shared survivors twice](operating/summary-counts-survivors-twice.md) | fixed |
+| [A pending stop in a list kept `suspend` from the live roots](operating/suspend-of-list-with-stop-spares-roots.md) | fixed |
+| [The table of `root list` named another root than the listed one](operating/table-revokes-root-without-its-space.md) | fixed |
+| [`top --root` called a root that does not exist quiet](operating/top-calls-unknown-root-quiet.md) | fixed |
 | [Two copies of the directory each sent the operator to the other](operating/two-copies-refuse-each-other.md) | fixed |
 | [Two copies of the directory rotate to the same revision](operating/two-copies-same-revision.md) | fixed |
+| [`node move` reported success after repair had undone the move](operating/undone-move-reports-success.md) | fixed |
+| [A binary read with an unknown field succeeded at one node, and got `UNAVAILABLE` at the others](operating/unknown-field-hangs-reads.md) | fixed |
 | [A distrusted key that was not yet retired came back into trust.json](operating/unretired-key-returns-to-trust-file.md) | fixed |
 | [`node vouch` could not reach a node that was moved with `--offline`](operating/vouch-after-offline-move.md) | fixed |
 
@@ -243,28 +451,42 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [Edges keep a peak's calls for up to a minute](overload/edge-keeps-stale-calls.md) | open |
+| [A mass revoke took sinks to five times their memory limit](overload/mass-revoke-passes-memory-limit.md) | fixed in part |
+| [Abandoning a permit at an overloaded service ended authority nodes](overload/abandon-at-full-partition-kills-authority.md) | fixed |
 | [A broken gRPC message ended its stream before earlier calls were answered](overload/broken-message-drops-earlier-answers.md) | fixed |
+| [A burst of stops under one large root mostly timed out](overload/burst-of-stops-times-out.md) | fixed |
 | [Many clients took a crowded cluster for silent](overload/crowded-cluster-taken-for-silent.md) | fixed |
+| [An edge far from idle nodes refused effects](overload/far-edge-refuses-light-load.md) | fixed |
 | [A gRPC message of over 32 MiB is refused with no reason](overload/huge-grpc-message-has-no-reason.md) | fixed |
 | [A huge message ended its stream before earlier calls were answered](overload/huge-message-drops-earlier-answers.md) | fixed |
+| [One hung API made every sink exit](overload/hung-upstream-ends-every-sink.md) | fixed |
+| [One hung API kept every new caller out of an edge](overload/hung-upstream-shuts-edge-to-all.md) | fixed |
+| [Under a memory limit, a large revoke never got its answer](overload/large-reply-never-arrives.md) | fixed |
+| [Stopping one root's carriers stalled all other roots](overload/many-stops-stall-other-roots.md) | fixed |
 | [A crowded cluster did not recover from a peak](overload/no-recovery-after-peak.md) | fixed |
 | [One batch of replays could ask for a reply of 264 MiB](overload/replays-have-no-bound.md) | fixed |
 | [A hundred amendments made a certificate unobtainable](overload/revisions-outgrow-a-frame.md) | fixed |
 | [One root's scoped spawns stalled every other root's](overload/scoped-spawns-stall-others.md) | fixed |
 | [Revoking many holders of the same carriers stalled other roots](overload/shared-carriers-revoke-stalls-others.md) | fixed |
 | [Another partition's outage stalled a rebound carrier's reads for 15 s](overload/silent-partition-stalls-reads.md) | fixed |
+| [A large revoke gave up cuts, and waited while their roots acted](overload/waiting-revoke-leaves-roots-live.md) | fixed |
 
 ## postgres-and-river
 
 | bug | status |
 |---|---|
 | [Behind PgBouncer, a stopped process holds up a revoke](postgres-and-river/pgbouncer-stopped-holder-holds-revoke.md) | open |
+| [A refused follow-up held the revoke that had refused it](postgres-and-river/follow-up-insert-holds-revoke.md) | fixed in part |
+| [A stopped carrier's unique job swallowed a live sibling's insert](postgres-and-river/stopped-siblings-unique-job-swallows-insert.md) | fixed in part |
 | [A COMMIT that was cancelled before its standby had it was confirmed](postgres-and-river/cancelled-commit-before-standby.md) | fixed |
 | [A guard's Close did not order its settlements before its return](postgres-and-river/close-without-ordering.md) | fixed |
 | [An old primary's permits starved the resolver](postgres-and-river/failover-starves-resolver.md) | fixed |
 | [A process that died while PostgreSQL hung left a permit for a person](postgres-and-river/pg-hang-and-restart-needs-person.md) | fixed |
 | [Work that commits in plain pgx never committed under pgguard](postgres-and-river/pg-ordinary-work-never-commits.md) | fixed |
 | [The mark failed effects behind a busy PgBouncer](postgres-and-river/pgbouncer-queue-fails-marked-effects.md) | fixed |
+| [A plugin that encrypts arguments made a repeated insert act twice](postgres-and-river/plugin-makes-repeated-insert-act-twice.md) | fixed |
+| [A rebound agent's unique job ran twice](postgres-and-river/rebound-parents-unique-job-runs-twice.md) | fixed |
 | [A River job completed without the rest of its worker](postgres-and-river/river-job-completes-without-its-rest.md) | fixed |
 | [A failed River job with `--no-effects` was marked completed](postgres-and-river/river-no-effects-failure-completes.md) | fixed |
 | [A kind in OnlyAct started its worker after the revoke](postgres-and-river/river-only-act-runs-after-revoke.md) | fixed |
@@ -276,6 +498,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A River worker's own middleware ran outside the permit](postgres-and-river/river-worker-middleware.md) | fixed |
 | [A running copy of PostgreSQL was taken for the original](postgres-and-river/running-copy-is-taken-for-the-original.md) | fixed |
 | [A service's other resolver voided pgguard's attempts](postgres-and-river/second-resolver-voids-transactions.md) | fixed |
+| [pgguard rolled back every COMMIT that took over 10 s](postgres-and-river/slow-commit-never-commits.md) | fixed |
+| [A suspension spent a River job's attempt](postgres-and-river/suspension-spends-jobs-attempt.md) | fixed |
 | [Two promotions gave one identity](postgres-and-river/two-promotions-one-identity.md) | fixed |
 
 ## providers
@@ -288,51 +512,74 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A healthy node spent its allowance of unchecked events on unsigned tokens](providers/healthy-node-stores-unsigned-bounds.md) | fixed |
 | [The audit log had the query of a provider's keys URL](providers/provider-url-query-in-audit.md) | fixed |
 | [A restart made the cluster forget a missed signal](providers/restart-clears-missed-signal.md) | fixed |
+| [A provider's used revocation token worked as an identity](providers/revocation-token-passes-for-identity.md) | fixed |
+| [A genuine token by an issuer's new key was called forged](providers/rotated-issuer-key-is-called-forged.md) | fixed |
 | [An event was taken for a repeat of one of another type](providers/signal-of-another-kind-taken-for-repeat.md) | fixed |
 | [A provider's event acted again after a restore](providers/signal-repeats-after-restore.md) | fixed |
 | [A provider's event acted again after the upgrade from version 3](providers/signal-repeats-after-upgrade.md) | fixed |
+| [A signal's report omitted a root whose call could still land](providers/signal-report-omits-pending-root.md) | fixed |
 | [A signal that was sent again had no report, or part of one](providers/signal-retry-loses-report.md) | fixed |
 | [`status` forgot a missed signal while the store was down](providers/status-forgets-miss-without-store.md) | fixed |
 | [A Global Token Revocation cut nothing while the authority waited for the archive](providers/token-revocation-cuts-nothing-while-suspect.md) | fixed |
+| [A key that could not be read was dropped unseen](providers/unreadable-key-is-dropped-unseen.md) | fixed |
+| [A key that a healthy issuer had withdrawn went on working](providers/withdrawn-issuer-key-still-works.md) | fixed |
 
 ## proxy
 
 | bug | status |
 |---|---|
+| [Two siblings that mean two equal effects get one](proxy/equal-calls-of-siblings-are-one.md) | open |
 | [A plain 201 with a `Location` holds its revoke](proxy/location-of-no-job-holds-revoke.md) | open |
+| [Two siblings get one payment, and the certificate counts two](proxy/siblings-share-one-payment.md) | open |
+| [A sibling's repeat of a redirected request pays again after an upgrade from 0.5.0](proxy/upgrade-changes-redirected-upstream-key.md) | open |
 | [An attempt that a node of 0.4.0 left open holds its revoke after the upgrade](proxy/upgraded-follower-never-voids.md) | open |
+| [A request without a token was sent after observe mode had ended](proxy/request-outwaits-observe-mode.md) | fixed in part |
+| [An upload without a token landed after a suspension](proxy/unfenced-upload-outlasts-suspension.md) | fixed in part |
 | [Allowing a tenant's header made two tenants' payments one](proxy/allowed-tenant-header-merges-payments.md) | fixed |
 | [A second boundary took an override past the check](proxy/boundary-decoy-passes-override.md) | fixed |
 | [A retry through a 307 with brackets got 422 from Python's clients](proxy/bracket-in-hop-gets-422.md) | fixed |
 | [A copy of a redirected request got `KEY_REUSED`, though its effect had happened](proxy/copy-of-redirected-request-gets-422.md) | fixed |
 | [A `service set` just after a proxy's first start kept half of a list](proxy/early-set-forgets-configured-headers.md) | fixed |
+| [An edge kept the settings of a node that was down](proxy/edge-keeps-dead-nodes-settings.md) | fixed |
+| [An edge's public name chose a service](proxy/edges-public-name-chooses-service.md) | fixed |
 | [After an edit of the header lists, another request got the first one's receipt](proxy/edit-undone-replays-another-request.md) | fixed |
 | [A declaration about an edited upstream ended the old one's permits](proxy/edited-upstream-declaration-ends-old-permit.md) | fixed |
 | [An upstream that was edited in node.json inherited another's word](proxy/edited-upstream-keeps-resolver.md) | fixed |
 | [A 202 with an empty body replayed as `IN_PROGRESS`](proxy/empty-202-has-no-replay.md) | fixed |
-| [Two siblings that mean two equal effects get one](proxy/equal-calls-of-siblings-are-one.md) | fixed |
 | [A new `--final-status` did not end a read that had got that status](proxy/final-status-leaves-reads-open.md) | fixed |
+| [A finding that could not show a job ended the job's permit](proxy/finding-ends-running-job.md) | fixed |
+| [A finding overtook a healthy proxy's answer](proxy/finding-overtakes-healthy-answer.md) | fixed |
 | [`--finished-within` ended the job of a call in `--job-never`](proxy/finished-within-ends-found-job-of-job-never.md) | fixed |
 | [`--finished-within` ended a running job whose 202 was lost](proxy/finished-within-ends-job-with-lost-answer.md) | fixed |
 | [The declared time ended a job that was seen to run](proxy/finished-within-ends-running-job.md) | fixed |
 | [The proxy cut off a read that would have ended by itself](proxy/flowing-read-cut-leaves-permit.md) | fixed |
 | [A found 202 with a refused job was certified as committed](proxy/found-202-with-refused-status-is-committed.md) | fixed |
+| [A lost 406 was certified as refused](proxy/found-406-counts-as-no-effect.md) | fixed |
+| [The retry of a lost range got other bytes](proxy/found-range-gives-other-bytes.md) | fixed |
+| [A found answer showed a secret in UTF-16](proxy/found-utf16-answer-shows-secret.md) | fixed |
 | [Going back to a proxy's first upstream gave it the other's credential](proxy/going-back-to-first-upstream.md) | fixed |
 | [A change went through unchecked when its caller hung up](proxy/hang-up-skips-the-checks.md) | fixed |
 | [A header that was made varying during an upgrade changed keys](proxy/header-set-in-upgrade-pays-twice.md) | fixed |
 | [Changing a header's setting changed what a key stood for](proxy/header-setting-breaks-replay.md) | fixed |
+| [A passing fault during a 307 gave a final 403](proxy/hop-without-news-is-forbidden.md) | fixed |
 | [A queued job was committed if its answer was XML, a list, or trimmed](proxy/job-in-other-format-is-committed.md) | fixed |
 | [`service set --job-never` panicked an authority of 0.4.0, which could not restart](proxy/job-never-crashes-old-authority.md) | fixed |
+| [An agent had the proxy poll a path outside its scope](proxy/job-poll-passes-the-scope.md) | fixed |
 | [A job that said "Succeeded" held its revoke, since "succeeded" was set](proxy/job-status-in-another-case.md) | fixed |
 | [A job whose status was still null or absent was `committed`](proxy/job-with-no-status-yet.md) | fixed |
+| [A key that was repeated on one line made a second effect](proxy/joined-keys-make-second-effect.md) | fixed |
 | [A read that started a job was taken for a poll](proxy/known-status-path-hides-new-job.md) | fixed |
 | [An agent's last poll of a finished job held its revoke](proxy/late-poll-holds-revoke.md) | fixed |
 | [A later `--no-effects` matched a permit's label, and not its call](proxy/later-declaration-matches-label.md) | fixed |
 | [A new `--no-effects` did not end a call that was under way](proxy/later-no-effects-ends-nothing.md) | fixed |
 | [Allowing a header that was left out changed keys](proxy/left-out-header-allowed-pays-twice.md) | fixed |
+| [The read after a long 303 got 422 at another proxy](proxy/long-303-gets-422-elsewhere.md) | fixed |
 | [An answer with a very long `Location` left its permit open](proxy/long-location-leaves-permit-open.md) | fixed |
 | [A multipart/related upload was read as JSON](proxy/multipart-related-taken-for-json.md) | fixed |
+| [The manual's nginx configuration refused a large identity token](proxy/nginx-example-refuses-large-token.md) | fixed |
+| [The manual's nginx configuration sent a call twice](proxy/nginx-example-sends-call-twice.md) | fixed |
 | [With both declarations, a read's error was its key's answer for good](proxy/no-effects-error-keeps-key.md) | fixed |
+| [An old caller could not follow a redirect to another server](proxy/observe-breaks-outside-redirect.md) | fixed |
 | [An S3 client that signs for itself could not pass in observe mode](proxy/observe-breaks-s3-signature.md) | fixed |
 | [In observe mode an upload was cut off after 30 s](proxy/observe-cuts-long-upload.md) | fixed |
 | [A request without a token passed the list of allowed calls](proxy/observe-passes-the-allow-list.md) | fixed |
@@ -346,9 +593,13 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [After an upgrade or a key's rotation, a poll held the revoke](proxy/poll-after-upgrade-holds-revoke.md) | fixed |
 | [A 404 ended a job that was still running](proxy/presumed-job-ends-on-404.md) | fixed |
 | [A proxy on a node with no replica of its service answered 503 for good](proxy/proxy-with-no-replica-never-serves.md) | fixed |
+| [An edge that started while its predecessor drained never had its lock](proxy/quick-restart-leaves-edge-no-lock.md) | fixed |
+| [A job that had already failed in its first answer was certified as committed](proxy/quickly-failed-job-is-certified-committed.md) | fixed |
+| [A stream that sent nothing held a revoke](proxy/quiet-subscription-holds-revoke.md) | fixed |
 | [A range came with the whole object's checksum](proxy/range-keeps-whole-checksum.md) | fixed |
 | [A read at the end of 303, 307 and 303 got 422 at another proxy](proxy/read-after-303-307-303-gets-422.md) | fixed |
 | [A read of the cluster "may have taken effect"](proxy/read-may-have-taken-effect.md) | fixed |
+| [A read that started the next job was taken for a poll](proxy/read-starts-job-unseen.md) | fixed |
 | [A read that started a second job was taken for a poll of the first](proxy/read-with-more-parameters-hides-job.md) | fixed |
 | [A rebound carrier's poll held its new root's revoke](proxy/rebound-poll-holds-revoke.md) | fixed |
 | [A 303 and then a 307 gave `KEY_REUSED`](proxy/redirect-303-then-307-gets-422.md) | fixed |
@@ -356,8 +607,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Following a 303 could give `KEY_REUSED`](proxy/redirect-key-reused.md) | fixed |
 | [A replaced sink passed requests without a token after `observe off`](proxy/removed-proxy-still-observes.md) | fixed |
 | [A repeated 307 said `not_processed` of a key that had taken effect](proxy/repeated-307-says-not-processed.md) | fixed |
+| [Withdrawing the job flags let a resolver end a running job](proxy/replaced-settings-end-running-job.md) | fixed |
 | [A node that had just started answered replays with STALE_VIEW](proxy/replay-at-a-starting-node.md) | fixed |
-| [A request without a token was sent after observe mode had ended](proxy/request-outwaits-observe-mode.md) | fixed |
 | [A resolver's `committed` ended a job that was still running](proxy/resolver-202-ends-running-job.md) | fixed |
 | [An unchanged retry got 422 after two more changes of the settings](proxy/retry-422-after-settings.md) | fixed |
 | [A retry after a followed 307 got `KEY_REUSED`](proxy/retry-after-307-gets-422.md) | fixed |
@@ -365,9 +616,12 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A retry was led to a location that had not taken its key](proxy/retry-after-changing-307-gets-422.md) | fixed |
 | [A running job was `committed` at one 400](proxy/running-job-ends-at-a-400.md) | fixed |
 | [Scopes saw another path than the API did](proxy/scope-matches-another-path.md) | fixed |
+| [The alias for the base with a slash passed a scope](proxy/slash-path-passes-the-scope.md) | fixed |
 | [A slow answer with a length had no receipt](proxy/slow-answer-has-no-receipt.md) | fixed |
 | [A SOAP request with one boundary was refused](proxy/soap-boundary-refused.md) | fixed |
 | [A node that missed a change served by the old settings](proxy/stale-node-serves-by-old-settings.md) | fixed |
+| [A stop missed a job because a sibling had one at the same URL](proxy/stop-misses-job-taken-for-poll.md) | fixed |
+| [One stream of events held a suspension for good](proxy/subscription-holds-suspension.md) | fixed |
 | [A trailing slash widened a scope](proxy/trailing-slash-widens-scope.md) | fixed |
 | [An answer whose charset is in no registry was withheld](proxy/unknown-charset-loses-answer.md) | fixed |
 | [An answer that the proxy had not kept hid its job](proxy/unread-answer-hides-job.md) | fixed |
@@ -378,16 +632,25 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A varying prefix made an allowed tenant's header count for nothing](proxy/varying-prefix-swallows-tenant-header.md) | fixed |
 | [Withdrawing a declaration stranded the calls that were under way](proxy/withdrawn-declaration-strands-reads.md) | fixed |
 | [A header that 0.4.0 made varying changed keys when it counted again](proxy/withdrawn-varying-header-pays-twice.md) | fixed |
+| [A withheld stream stayed open and dropped its events](proxy/withheld-stream-stays-open-and-silent.md) | fixed |
 
 ## replication
 
 | bug | status |
 |---|---|
+| [With one node gone and a second disk lost, no command brings the group back](replication/lost-node-and-lost-disk-have-no-way-out.md) | open |
 | [One member that is low on disk stops its groups' effects](replication/one-low-disk-stops-effects.md) | open |
+| [A member on a backup overwrote the newest disks, or spliced its history onto theirs](replication/backup-overwrites-newest-disks.md) | fixed in part |
+| [After a loss of power, an old `last-batch` hid the loss of two logs' ends](replication/last-batch-hides-lost-ends.md) | fixed in part |
 | [A node that crashes while another is down waits for it](replication/second-crash-waits-for-a-person.md) | fixed in part |
 | [A bad sector in the log keeps a node from starting](replication/unreadable-log-stops-start.md) | fixed in part |
+| [After an accepted loss, a forgotten root could not be revoked](replication/accepted-loss-leaves-root-unrevocable.md) | fixed |
+| [After an accepted loss, two carriers had one id](replication/accepted-loss-reuses-carrier-id.md) | fixed |
+| [After an accepted loss, new revokes never reached the sinks](replication/accepted-loss-skips-cuts.md) | fixed |
+| [After an accepted loss, a partition refused all effects for good](replication/accepted-loss-stops-partition.md) | fixed |
 | [A leader could panic when a sweep ended during its look at the store](replication/audit-after-a-sweep-panics.md) | fixed |
 | [A backup that lacked one service could replace no dead node](replication/backup-cannot-replace-dead-node.md) | fixed |
+| [Backups from before the upgrade were noticed, and served all the same](replication/backup-from-before-upgrade-forgets-revoke.md) | fixed |
 | [One bad bit in a last batch made a node copy everything](replication/bad-last-batch-stops-effects.md) | fixed |
 | [Two faults of a blob file ended the node with a panic](replication/blob-files-panic.md) | fixed |
 | [Snapshots filled a disk that was over half full, at every start](replication/catch-up-fills-disk.md) | fixed |
@@ -406,6 +669,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A failed checkpoint write hung the node, and SIGTERM no longer worked](replication/failed-checkpoint-hangs.md) | fixed |
 | [On a far link, a snapshot's chunks shrank to their least](replication/far-link-snapshots-crawl.md) | fixed |
 | [A witness that was vouched past kept a farewell, and let an old disk join](replication/farewell-outlives-a-vouch.md) | fixed |
+| [An empty disk made the other members wait for a replaced node](replication/first-map-names-lost-node.md) | fixed |
 | [During the upgrade, another cluster's disk of 0.4.0 still joined](replication/foreign-disk-joins-in-the-upgrade.md) | fixed |
 | [A foreign disk of release 0.4.0 still joined an upgraded cluster](replication/foreign-disk-joins-upgraded.md) | fixed |
 | [A node on another cluster's data directory joined, led, and lost confirmed effects](replication/foreign-disk-joins.md) | fixed |
@@ -414,9 +678,12 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Another cluster's log of equal length joined during the upgrade](replication/foreign-disk-of-equal-length.md) | fixed |
 | [Another cluster's disk leads if its commands are in other terms](replication/foreign-disk-of-other-terms-leads.md) | fixed |
 | [Another cluster's disk still passed by term and index alone](replication/foreign-disk-passes-by-position.md) | fixed |
+| [A killed process did not rejoin if it had once been a deposed leader](replication/former-leader-does-not-rejoin.md) | fixed |
 | [A clean stop ends calls at other nodes as unknown](replication/handover-loses-answers.md) | fixed |
 | [A small memory limit left no room for one large request](replication/large-payload-under-memory-limit.md) | fixed |
+| [A restart did not wait for a voter that was being moved away](replication/leaving-voter-is-not-awaited.md) | fixed |
 | [A node stayed low on memory after the memory was free](replication/low-memory-outlasts-its-cause.md) | fixed |
+| [A move by hand was forgotten](replication/move-by-hand-is-forgotten.md) | fixed |
 | [An old disk spoke for a log that had lost its end](replication/old-disk-covers-short-log.md) | fixed |
 | [A member that stayed on its backup overwrote the newest disks](replication/old-leader-overwrites-newest-disks.md) | fixed |
 | [One broken link stopped live roots](replication/one-broken-link.md) | fixed |
@@ -424,15 +691,21 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A node of the authority panicked on a sink's disk](replication/other-nodes-disk-panics.md) | fixed |
 | [After a swap of volumes was undone, the authority refused its own disk](replication/own-disk-refused-after-swap.md) | fixed |
 | [One read error at a start discarded a sound disk](replication/passing-read-error-drops-disk.md) | fixed |
+| [A longer time for repair kept a dead standby](replication/patient-repair-keeps-dead-standby.md) | fixed |
 | [A replica said that it was ready between two snapshots](replication/ready-between-two-snapshots.md) | fixed |
+| [`node remove` took a node that still voted](replication/remove-takes-leaving-voter.md) | fixed |
+| [A member that repair had replaced supplied its old log](replication/replaced-member-serves-old-log.md) | fixed |
 | [A replaced node returns to empty disks, and the group forgets](replication/replaced-node-returns-to-empty-disks.md) | fixed |
+| [Files that were put back on every node forgot a revoke](replication/restored-files-forget-revoke.md) | fixed |
 | [The results of open permits filled a disk that was at its reserve](replication/results-overrun-the-reserve.md) | fixed |
 | [The scrubber listed a store's files while Pebble took the list apart](replication/scrub-races-a-flush.md) | fixed |
+| [A shard forgot a revoke after a loss of power during a move](replication/shard-forgets-revoke-during-move.md) | fixed |
 | [Two logs that had lost their ends followed a member that lagged](replication/short-logs-follow-lagging-member.md) | fixed |
 | [Any node could read the whole audit log](replication/sink-reads-the-audit-log.md) | fixed |
 | [On slow disks, a clean stop still ended calls as unknown](replication/slow-commit-outlasts-handover.md) | fixed |
 | [A node behind a slow link never caught up](replication/slow-link-snapshots.md) | fixed |
 | [A sink with no replica refused its own disk after a swap was undone](replication/spare-refuses-own-disk-after-swap.md) | fixed |
+| [An old disk joined on a stale keepsake](replication/stale-keepsake-lets-old-disk-join.md) | fixed |
 | [A node needs more memory to start than to serve](replication/start-exceeds-memory-limit.md) | fixed |
 | [Swapped nodes passed for a repeat if the first had once been a member](replication/swapped-move-from-former-member.md) | fixed |
 | [A bad sector on one member and an empty disk on another stop the group](replication/unread-segment-and-empty-disk-wait.md) | fixed |
@@ -471,6 +744,10 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [A key in a person's note reached auditors](secrets/note-shows-key-and-token.md) | fixed in part |
+| [Reasons that an earlier release stored still showed their secrets](secrets/old-reasons-show-secrets.md) | fixed in part |
+| [A resolver's question and a gateway's handshake skipped the record of secrets](secrets/resolver-and-handshake-skip-the-record.md) | fixed in part |
+| [A former secret showed if it was unmarked, short or one of many](secrets/unrecorded-secret-shows.md) | fixed in part |
 | [A URL in a body can lead a client to send its token elsewhere](secrets/body-url-leads-token-away.md) | assumed |
 | [A key that was rotated under an earlier release is not masked after the upgrade](secrets/upgrade-forgets-former-secret.md) | assumed |
 | [A node that was added showed former secrets and other nodes' tokens](secrets/added-node-shows-former-secret.md) | fixed |
@@ -478,23 +755,38 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A Host line in the credential file was never sent](secrets/credential-host-not-sent.md) | fixed |
 | [An answer in an EBCDIC charset showed the credential](secrets/ebcdic-answer-shows-credential.md) | fixed |
 | [A restart unmasked the former secrets](secrets/former-secret-after-restart.md) | fixed |
+| [A former upstream's OAuth token was not masked](secrets/former-upstreams-token-shows.md) | fixed |
+| [Tokens for a former upstream pushed out the recorded ones, and every proxy refused](secrets/former-upstreams-tokens-stop-service.md) | fixed |
 | [A key in the upstream's path was shown once it had been rotated](secrets/former-url-key-not-masked.md) | fixed |
 | [Going back to an upstream lost its credential file and its jobs](secrets/going-back-loses-credential-file.md) | fixed |
+| [The proxy overwrote data that looked like an OAuth token](secrets/guessed-mask-corrupts-record.md) | fixed |
+| [The key of one service's edge was given another service's secrets](secrets/isolated-edge-key-gets-other-secrets.md) | fixed |
 | [The query of a job's URL reached the export and the archive](secrets/job-query-in-export.md) | fixed |
 | [A JWT that is data was overwritten where a read ended](secrets/jwt-data-masked-at-a-read.md) | fixed |
 | [A key in a header named like an account was shown](secrets/key-taken-for-public.md) | fixed |
+| [An agent provoked 401s until valid OAuth tokens were no longer masked](secrets/many-tokens-unmask-one.md) | fixed |
+| [Marking a header as secret stranded every open job](secrets/marking-a-secret-strands-jobs.md) | fixed |
 | [Data that was no secret was overwritten](secrets/masking-overwrites-data.md) | fixed |
+| [A job was polled with an expired token once the OAuth scope or client had changed](secrets/new-oauth-client-strands-job.md) | fixed |
 | [With two OAuth proxies, no sink that was upgraded first became ready](secrets/oauth-upgrade-has-no-ready-first-node.md) | fixed |
 | [In observe mode an agent could read the proxy's credential](secrets/observe-shows-credential.md) | fixed |
+| [A stream that was opened in observe mode showed the service's first secret](secrets/open-stream-shows-first-secret.md) | fixed |
+| [An operator's key sent the upstream's credential to another host](secrets/operator-takes-credential.md) | fixed |
 | [A key in the upstream's path was shown to agents](secrets/path-key-not-masked.md) | fixed |
 | [The private part of a reference got into the ledger](secrets/private-reference-in-row.md) | fixed |
 | [An agent could push a valid OAuth token out of the mask](secrets/provoked-401s-unmask-a-token.md) | fixed |
 | [A proxy did not mask secrets that its peers knew](secrets/proxy-misses-peers-secrets.md) | fixed |
+| [An identity's token in a reason was stored whole](secrets/reason-shows-identity-token.md) | fixed |
 | [A 307's location was written to the archive](secrets/redirect-query-in-archive.md) | fixed |
 | [The resolver did not get the user of the upstream's URL](secrets/resolver-lacks-url-credential.md) | fixed |
 | [A node could not start without a credential file that was replaced](secrets/restart-needs-replaced-credential-file.md) | fixed |
 | [A secret that was changed to another tenant's ended permits](secrets/rotated-secret-asks-wrong-tenant.md) | fixed |
+| [With two services before one API, an agent read the other's OAuth token](secrets/sibling-service-shows-oauth-token.md) | fixed |
+| [An upload that outlasted an OAuth token got 401 on every try](secrets/slow-upload-gets-expired-token.md) | fixed |
 | [An edge that had stalled showed a new secret](secrets/stalled-edge-shows-new-secret.md) | fixed |
+| [A request's own token reached the API in its body](secrets/token-in-body-reaches-api.md) | fixed |
+| [A token in an idempotency key reached the ledger, auditors and the API](secrets/token-in-key-reaches-ledger.md) | fixed |
+| [Auditors could read the secret in a trust's keys URL](secrets/trusts-keys-url-shows-secret.md) | fixed |
 | [The resolver was asked as another tenant](secrets/unmarked-key-asks-wrong-tenant.md) | fixed |
 | [An answer in UTF-16 showed the credential](secrets/utf16-answer-shows-credential.md) | fixed |
 | [A secret in XML's wrapped base64 leaked if the answer was split there](secrets/xml-wrapped-secret-split.md) | fixed |
@@ -503,7 +795,19 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [A child's start waited up to 512 s after a resume](temporal/temporal-child-waits-after-resume.md) | open |
+| [A child that started without a carrier fails although it was rebound](temporal/child-of-full-root-is-lost-despite-rebind.md) | open |
+| [An activity that a worker of 0.5.0 began does not move with its workflow](temporal/old-workers-activity-stays-behind.md) | open |
+| [A revoked parent's timeout ends its rebound child](temporal/parents-timeout-ends-rebound-child.md) | open |
+| [A workflow that completed under a suspension never started its detached child](temporal/suspension-loses-detached-child.md) | fixed in part |
+| [A child's start waited up to 512 s after a resume](temporal/temporal-child-waits-after-resume.md) | fixed in part |
+| [A revoked workflow's cleanup cancelled its rebound child by id](temporal/cleanup-cancels-rebound-child.md) | fixed |
+| [A panic under FailWorkflow ended a rebound child](temporal/panic-ends-rebound-child.md) | fixed |
+| [A worker whose key was refused let a revoked workflow end its rebound child](temporal/refused-key-ends-rebound-child.md) | fixed |
+| [A signal handler's failure ended a rebound child](temporal/signal-handler-ends-rebound-child.md) | fixed |
+| [A service's suspension filled a workflow's root with probes](temporal/suspended-service-fills-workflows-root.md) | fixed |
+| [A service's suspension filled a waiting workflow's history](temporal/suspended-service-terminates-wide-workflow.md) | fixed |
+| [A suspension that voided an effect spent the activity's attempt](temporal/suspension-spends-activitys-attempt.md) | fixed |
+| [A short suspension had Temporal terminate a workflow with large arguments](temporal/suspension-terminates-workflow-with-large-arguments.md) | fixed |
 | [After a suspension, activities started again with other arguments](temporal/temporal-arguments-change-under-suspension.md) | fixed |
 | [A closing workflow lost signals while the authority was out of reach](temporal/temporal-closing-run-drops-signals.md) | fixed |
 | [A revoked parent that continued as new ended its rebound child](temporal/temporal-continuing-parent-ends-rebound-child.md) | fixed |
@@ -528,13 +832,17 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A TypeScript child started with what its arguments held later](temporal/temporal-ts-child-gets-later-arguments.md) | fixed |
 | [A TypeScript worker never ran the activities of a later plugin](temporal/temporal-ts-plugin-activities-never-run.md) | fixed |
 | [A watch panicked a Go workflow whose worker wraps activities' futures](temporal/temporal-wrapped-future-panics-watch.md) | fixed |
+| [temporalguard did not build after `go get`](temporal/temporalguard-from-go-get-does-not-build.md) | fixed |
 
 ## tests
 
 | bug | status |
 |---|---|
+| [The simulator's audit insisted on an effect from a carrier that was sealed meanwhile](tests/audit-insists-on-sealed-carrier.md) | fixed |
 | [The test of a node that is behind failed on a crowded machine](tests/backlog-test-fails-when-a-probe-is-late.md) | fixed |
 | [The independent check called a restore's abandoned permits violations](tests/checker-blames-abandoned-rows.md) | fixed |
 | [The drill reported its own lateness as a broken promise](tests/drill-blames-late-retries.md) | fixed |
 | [The hostile table failed on a crowded machine](tests/hostile-table-on-a-crowded-machine.md) | fixed |
 | [Two tests of a refusal failed on a crowded machine](tests/refusals-in-tests-turn-unknown.md) | fixed |
+| [The simulator did not tell a replica that its node has an archive](tests/simulator-hides-archive-from-replica.md) | fixed |
+| [The upgrade test asked a new leader only once whether a permit may proceed](tests/upgrade-test-asks-new-leader-once.md) | fixed |
