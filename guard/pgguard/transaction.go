@@ -107,7 +107,7 @@ func (db *DB) transact(
 	case err != nil || status == aborted:
 		return result, nil, guard.NotDone(cmp.Or(err, errSwallowed))
 	}
-	return result, finishAfterCaller(ctx, func(ctx context.Context) error {
+	return result, finish(ctx, func(ctx context.Context) error {
 		err := db.commit(ctx, tx.Conn().PgConn(), attempt, result)
 		if err == nil {
 			_ = tx.Commit(ctx)
@@ -156,15 +156,6 @@ func (db *DB) afterFailedCommit(ctx context.Context, attempt guard.Attempt, comm
 		commitErr = fmt.Errorf("%w: %w", guard.ErrVoided, commitErr)
 	}
 	return guard.Result{}, guard.NotDone(commitErr)
-}
-
-// finishAfterCaller runs a step that includes the caller's own work, as COMMIT does with deferred triggers.
-// Its finishTimeout therefore begins only when the caller's context ends.
-func finishAfterCaller(caller context.Context, step func(context.Context) error) error {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(caller))
-	defer cancel()
-	defer context.AfterFunc(caller, func() { time.AfterFunc(finishTimeout, cancel) })()
-	return step(ctx)
 }
 
 func finish(ctx context.Context, step func(context.Context) error) error {

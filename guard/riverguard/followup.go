@@ -16,18 +16,16 @@ type refusedInsert struct {
 
 func (r refusedInsert) Unwrap() error { return r.error }
 
-// inWorker marks the error of an insert's call to the cluster, if a job's worker has made the insert.
-// Such a call has no effect that could still land, so a worker that returns the error must not hold a revoke.
+// inWorker marks the error of an insert's call to the cluster, if a job of a kind in OnlyAct has made the insert.
+// Any other worker may have acted already, so it must not be run again for free. A job that has run out of time
+// spends its attempt too. The mark says nothing about the worker's other calls, which may still land.
 func inWorker(ctx context.Context, err error) error {
-	own := Token(ctx)
-	switch {
-	case own == "":
+	d, ok := ctx.Value(deliveryKey{}).(*delivery)
+	if !ok || !d.onlyActs || ctx.Err() != nil {
 		return err
-	case ctx.Err() != nil:
-		return Finished(err) // A job that has run out of time spends its attempt.
 	}
 	p, _ := ctx.Value(parentKey{}).(parent)
-	return Finished(refusedInsert{err, p.token == own})
+	return refusedInsert{err, p.token == Token(ctx)}
 }
 
 // afterRefusedInsert treats a job that has failed for a refusedInsert as if its own effect had been refused.

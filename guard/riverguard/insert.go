@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/riverqueue/river/rivertype"
@@ -43,6 +44,7 @@ func WithParent(ctx context.Context, token, key string) context.Context {
 
 // attachCarriers spawns a carrier for each job, and puts it into the job's metadata.
 // If a spawn is refused no job is inserted, and the error has the reason.
+// A unique job is unique among the jobs of its root.
 func (f *Fence) attachCarriers(ctx context.Context, all []*rivertype.JobInsertParams) error {
 	exempt := func(job *rivertype.JobInsertParams) bool { return f.exempts(job.Kind) }
 	jobs := slices.DeleteFunc(slices.Clone(all), exempt)
@@ -54,7 +56,7 @@ func (f *Fence) attachCarriers(ctx context.Context, all []*rivertype.JobInsertPa
 		return reason.Invalid.Errorf("a job of kind %q has no parent; "+
 			"insert it with riverguard.WithParent, or exempt the kind", jobs[0].Kind)
 	}
-	specs, described, err := f.describe(p.key, jobs)
+	specs, metadata, err := f.describe(p.key, jobs)
 	if err != nil {
 		return err
 	}
@@ -62,29 +64,27 @@ func (f *Fence) attachCarriers(ctx context.Context, all []*rivertype.JobInsertPa
 	if err != nil {
 		return inWorker(ctx, err)
 	}
-	own, err := token.Parse(p.token)
-	if err != nil {
-		return err
-	}
 	for i, job := range jobs {
-		metadata := described[i].metadata
 		// Metadata that was copied from another job says nothing about this one's carrier.
-		delete(metadata, usedKeysKey)
-		delete(metadata, ReceiptKey)
-		if metadata[CarrierKey], err = f.encode(carriers[i], described[i].digest); err != nil {
+		delete(metadata[i], usedKeysKey)
+		delete(metadata[i], ReceiptKey)
+		if metadata[i][CarrierKey], err = f.encode(carriers[i]); err != nil {
 			return err
 		}
-		if job.Metadata, err = json.Marshal(metadata); err != nil {
+		if job.Metadata, err = json.Marshal(metadata[i]); err != nil {
 			return err
 		}
 		if job.UniqueKey != nil {
-			job.UniqueKey = uniqueWithin(own.Carrier.Birth, job.UniqueKey)
+			// Another root's job cannot stand in for this one: it ends with that root, and holds that root's token.
+			rootAndEpoch := carriers[i].Id[:strings.LastIndexByte(carriers[i].Id, '/')]
+			key := sha256.Sum256(fmt.Appendf(nil, "%s%s", job.UniqueKey, rootAndEpoch))
+			job.UniqueKey = key[:]
 		}
 	}
 	return nil
 }
 
-func (f *Fence) encode(spawned *apiv1.SpawnedCarrier, digest [sha256.Size]byte) (json.RawMessage, error) {
+func (f *Fence) encode(spawned *apiv1.SpawnedCarrier) (json.RawMessage, error) {
 	parsed, err := token.Parse(spawned.Token)
 	if err != nil {
 		return nil, err
@@ -93,28 +93,13 @@ func (f *Fence) encode(spawned *apiv1.SpawnedCarrier, digest [sha256.Size]byte) 
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(carrier{Version: sealedVersion, ID: spawned.Id, Sealed: sealed, Digest: digest[:]})
+	return json.Marshal(carrier{Version: sealedVersion, ID: spawned.Id, Sealed: sealed})
 }
 
-// description has a job's metadata, and the digest of its arguments.
-type description struct {
-	metadata map[string]json.RawMessage
-	digest   [sha256.Size]byte
-}
-
-// argumentsOf encodes a job's arguments as River first did. A plugin or a hook may have rewritten EncodedArgs since,
-// and differently for each insert, as encryption does.
-func argumentsOf(job *rivertype.JobInsertParams) ([]byte, error) {
-	if job.Args == nil {
-		return job.EncodedArgs, nil
-	}
-	return json.Marshal(job.Args)
-}
-
-// describe checks all the jobs before any is spawned, and returns their carriers' specifications.
+// describe checks all the jobs before any is spawned, and returns their carriers' specifications and their metadata.
 func (f *Fence) describe(
 	key string, jobs []*rivertype.JobInsertParams,
-) (specs []*apiv1.CarrierSpec, described []description, err error) {
+) (specs []*apiv1.CarrierSpec, metadata []map[string]json.RawMessage, err error) {
 	if err := limits.Text("the key of riverguard.WithParent", key, MaxKey); err != nil {
 		return nil, nil, err
 	}
@@ -124,11 +109,7 @@ func (f *Fence) describe(
 		if err != nil {
 			return nil, nil, err
 		}
-		arguments, err := argumentsOf(job)
-		if err != nil {
-			return nil, nil, err
-		}
-		digest := sha256.Sum256(fmt.Appendf(nil, "%q%s", job.Kind, arguments))
+		digest := sha256.Sum256(fmt.Appendf(nil, "%q%s", job.Kind, job.EncodedArgs))
 		spec := &apiv1.CarrierSpec{
 			Name: fmt.Sprintf("%s#%x", key, digest[:digestSize]), Kind: jobKind, Services: []string{f.Service},
 		}
@@ -142,10 +123,9 @@ func (f *Fence) describe(
 				job.Kind,
 			)
 		}
-		named[spec.Name], specs = true, append(specs, spec)
-		described = append(described, description{fields, sha256.Sum256(arguments)})
+		named[spec.Name], specs, metadata = true, append(specs, spec), append(metadata, fields)
 	}
-	return specs, described, nil
+	return specs, metadata, nil
 }
 
 func (f *Fence) spawn(

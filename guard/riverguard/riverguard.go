@@ -23,7 +23,7 @@ import (
 
 // Keys of a job's metadata.
 const (
-	// CarrierKey has {"version", "id", "sealed", "digest"}, from the insert on.
+	// CarrierKey has {"version", "id", "sealed"}, from the insert on.
 	CarrierKey = "rootfence_carrier"
 	// ReceiptKey has the receipt as the JSON API spells it, once the job has one.
 	ReceiptKey = "rootfence_receipt"
@@ -70,8 +70,6 @@ type carrier struct {
 	ID      string `json:"id"`
 	Token   string `json:"token,omitempty"`
 	Sealed  string `json:"sealed,omitempty"`
-	// Digest is that of the arguments as they were given, which twins share. Releases before 0.7.0 wrote none.
-	Digest []byte `json:"digest,omitempty"`
 }
 
 func parseMetadata(metadata []byte) (map[string]json.RawMessage, error) {

@@ -2,23 +2,13 @@ package riverguard
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 
 	"github.com/riverqueue/river/rivertype"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/reason"
 )
-
-// uniqueWithin scopes a unique job's key by the root that its parent was born under, which a rebind does not change.
-// Another root's job cannot stand in for this one: it ends with that root, and holds that root's token.
-func uniqueWithin(root ident.Root, key []byte) []byte {
-	scoped := sha256.Sum256(fmt.Appendf(nil, "%s%s", key, root))
-	return scoped[:]
-}
 
 // checkStandIn refuses a duplicate if the job that River has kept in its place can never be worked.
 func (f *Fence) checkStandIn(ctx context.Context, standing *rivertype.JobRow) error {

@@ -56,12 +56,12 @@ func (f *Fence) work(ctx context.Context, job *rivertype.JobRow, work func(conte
 	if err != nil {
 		return err
 	}
-	c, usedKeys, err := f.openCarrier(ctx, job)
+	token, usedKeys, err := f.openCarrier(ctx, job)
 	if err != nil {
 		return err
 	}
 	effect := guard.Effect{
-		Token: c.Token, Payload: job.EncodedArgs, PayloadDigest: c.Digest, Distinct: true,
+		Token: token, Payload: job.EncodedArgs, Distinct: true,
 		Operation: job.Kind, Call: callpattern.ToolPrefix + job.Kind,
 	}
 	d := &delivery{keys: keys{f.Guard, effect, fmt.Sprint("job ", job.ID), usedKeys}, steps: steps}
@@ -80,21 +80,21 @@ func (f *Fence) work(ctx context.Context, job *rivertype.JobRow, work func(conte
 	return err
 }
 
-// openCarrier returns the job's carrier with its token, or else what River is to do with the job.
-func (f *Fence) openCarrier(ctx context.Context, job *rivertype.JobRow) (c carrier, used uint64, err error) {
+// openCarrier returns the job's token, or else what River is to do with the job.
+func (f *Fence) openCarrier(ctx context.Context, job *rivertype.JobRow) (token string, used uint64, err error) {
 	if f.Guard == nil {
-		return c, 0, errors.New("the riverguard.Fence has no Guard; set it in a client that works jobs")
+		return "", 0, errors.New("the riverguard.Fence has no Guard; set it in a client that works jobs")
 	}
-	c, used, err = readMetadata(job)
+	c, used, err := readMetadata(job)
 	if err != nil {
-		return c, 0, err
+		return "", 0, err
 	}
 	if c.Version == sealedVersion {
 		if c.Token, err = f.Guard.OpenToken(ctx, c.Sealed); err != nil {
-			return c, 0, refused(err)
+			return "", 0, refused(err)
 		}
 	}
-	return c, used, nil
+	return c.Token, used, nil
 }
 
 // begin reports whether the worker may run. If not, d.end says why.

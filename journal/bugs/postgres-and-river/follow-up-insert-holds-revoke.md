@@ -6,10 +6,11 @@ Found by a tester of the connectors. A worker outside `OnlyAct` returned the err
 
 **Cause.** The error had no mark, so it counted as a call that may still land.
 
-**Fix.** Inside a job the error is marked `Finished`, and the job is then [snoozed or cancelled](suspension-spends-jobs-attempt.md). `NotDone` would deny what the worker did before the insert.
+**The attempt that failed.** Inside a job the guard marked the insert's error `Finished`, since a spawn has no effect that could land later. The job was then snoozed or cancelled. That mended the case, and was undone for two worse bugs.
+`Finished` speaks for the whole worker, while the guard knows only of its own call. A worker that ran the insert beside a call of its upstream [had its revoke acknowledged before that call landed](refused-insert-acknowledges-call-under-way.md).
+`Finished` also allows another run, so a worker that had acted before the insert [acted again after the resume](suspension-repeats-jobs-effect.md).
 
-**Cost.** The carrier is indeterminate, as after any `Finished`.
+**What stays open.** Only the worker can say that it has ended, with `riverguard.Finished(err)`. A kind in `OnlyAct` holds no permit outside `Act`, and [needs no mark](suspension-spends-jobs-attempt.md).
+If the `Act` of any other kind has succeeded before the refused insert, the job cannot run again, and its follow-up is never made. test/cases/connectors/suspension-after-act-loses-follow-up.py shows that.
 
-**Test.** test/cases/connectors/follow-up-insert-holds-revoke.py, also with `--suspend`.
-
-**What stays open.** If such a worker's `Act` has succeeded before a suspension refuses its insert, the job cannot run again. It is cancelled with the insert's error, and has no follow-up. To wait in the insert would hold the suspension, since the worker has a permit. test/cases/connectors/suspension-after-act-loses-follow-up.py shows it.
+**Test.** test/cases/connectors/follow-up-insert-holds-revoke.py is expected to fail.

@@ -1,13 +1,17 @@
 # A plugin that encrypts arguments made a repeated insert act twice
 
-Status: fixed.
+Status: open.
 
 Found by a tester of the connectors. The same insert was made twice through a client with such a plugin, and made two effects.
 
 **Cause.** The carrier's name and the effect's digest came from the encoded arguments, which the plugin had rewritten with a new nonce.
 
-**Fix.** Both come from the arguments that the caller gave, encoded as River first encodes them. The digest is kept beside the carrier in the job's metadata.
+**The attempt that failed.** Both were taken from `json.Marshal` of the arguments that the caller gave, and the digest was kept in the job's metadata. That mended the case, and was undone because it broke rollouts, even without a plugin.
+A worker of 0.6.0 digests the arguments as `jsonb` returns them, with spaces, so the two releases disagreed about every job. A retry at the other release [was cancelled](job-retried-by-other-release-is-cancelled.md), or [sent another upstream key](retry-at-other-release-changes-upstream-key.md).
+With a plugin that rewrites arguments in the same way each time, the carrier's name changed, and [an insert that was repeated across the upgrade acted twice](insert-repeated-across-upgrade-acts-twice.md). What a plugin added also no longer told two jobs apart.
 
-**Cost.** Arguments are encoded twice, and the metadata has one more field. A worker of 0.6.0 passes over that field, so workers are upgraded before inserters if anything rewrites arguments. What a plugin adds no longer tells two jobs apart.
+To store the digest only for rewritten arguments would spare programs without plugins, and would still break those whose plugins work today.
 
-**Test.** test/cases/connectors/plugin-makes-repeated-insert-act-twice.py.
+**What stays open.** All of it. The same code in `Config.Middleware` makes one effect.
+
+**Test.** test/cases/connectors/plugin-makes-repeated-insert-act-twice.py is expected to fail.

@@ -1,13 +1,18 @@
 # A suspension that voided an effect spent the activity's attempt
 
-Status: fixed.
+Status: fixed in part.
 
 Found by a tester of the connectors. An activity with one attempt was in a voidable effect when its root was suspended, and the workflow failed.
 
 **Cause.** A voided attempt ends with `UNAVAILABLE`, and only `SUSPENDED` was waited out.
 
-**Fix.** In Go, `guard.ErrVoided` is waited out too, and the next run learns whether a suspension or a revoke was behind it. TypeScript's guard has no such error, so a `NotDone` is waited out if the carrier's first root, or one of its services, is suspended or revoked when the act ends.
+**Fix.** In Go, `guard.ErrVoided` is waited out too, and the next run learns whether a suspension or a revoke was behind it.
 
-**Cost.** Other voids, such as that of a silent holder, spend no attempt either. In TypeScript each `NotDone` costs two reads.
+**Cost.** Other voids, such as that of a silent holder, spend no attempt either.
 
-**Test.** test/cases/connectors/suspension-spends-activitys-attempt.py, and typescript-workflow-loses-live-work.py beside it.
+**Test.** test/cases/connectors/suspension-spends-activitys-attempt.py.
+
+**The attempt that failed.** TypeScript's guard has no such error, so any `NotDone` was waited out if the carrier's first root, or one of its services, was suspended or revoked when the act ended.
+That guess holds for ever after a rebind, so [an upstream's own `NotDone` was retried without end](rebound-activity-is-retried-for-ever.md). It was undone.
+
+**What stays open.** TypeScript spends the attempt, until its guard can tell a void from an upstream's refusal. test/cases/connectors/suspension-spends-typescript-activitys-attempt.py shows that.

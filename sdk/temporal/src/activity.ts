@@ -4,8 +4,7 @@ import { createHash, randomUUID } from "node:crypto";
 import type { Context } from "@temporalio/activity";
 import { ApplicationFailure } from "@temporalio/common";
 import type { ActivityInboundCallsInterceptor } from "@temporalio/worker";
-import { NotDone } from "rootfence";
-import { type Carriers, causesOf, EndedToken, mayPass, reasonAmong } from "./carriers.js";
+import { type Carriers, EndedToken, mayPass, reasonAmong } from "./carriers.js";
 import {
   cancelReason,
   failureMark,
@@ -76,9 +75,6 @@ export function activityInterceptor(
         });
         return await running.run({ token, name }, next, input);
       } catch (error) {
-        const voided = await spawned.then((token) => wasVoided(carriers, token, error)).catch(() => false);
-        // The next run learns whether it was a suspension or a revoke.
-        if (voided) throw ApplicationFailure.nonRetryable((error as Error).message, "SUSPENDED", failureMark);
         throw endingRetries(error);
       }
     },
@@ -149,12 +145,6 @@ const isAnswer = (error: unknown) => finalType(error) !== undefined;
 function finalType(error: unknown): string | undefined {
   const isFinal = error instanceof CopiedHeader || error instanceof EndedToken;
   return isFinal ? error.reason : reasonAmong(error, "REVOKED", "SUSPENDED", "TOO_LARGE");
-}
-
-/** Reports whether a guard's effect was not done at a time when a suspension or a revoke would have voided it. */
-async function wasVoided(carriers: Carriers, token: string, error: unknown): Promise<boolean> {
-  if (!reasonAmong(error, "UNAVAILABLE") || !causesOf(error).some((cause) => cause instanceof NotDone)) return false;
-  return !(await carriers.runsUnderFirstRoot(token)) || (await carriers.suspendedServices(token)).length > 0;
 }
 
 /** Marks the errors that Temporal must not retry. The workflow waits out SUSPENDED, and spends no attempts. */

@@ -136,17 +136,10 @@ export const servicesOf = (token: string): string[] =>
 export const mayPass = (error: unknown): boolean =>
   reasonAmong(error, "UNAVAILABLE", "OVERLOADED", "STALE_VIEW", "OUTCOME_UNKNOWN") !== undefined;
 
-/** Returns an error and its causes. */
-export function causesOf(error: unknown): Error[] {
-  const causes: Error[] = [];
-  for (; error instanceof Error && causes.length < 32; error = error.cause) causes.push(error);
-  return causes;
-}
-
 /** Returns the first of the reasons that an error, or one of its causes, has. */
 export function reasonAmong(error: unknown, ...reasons: string[]): string | undefined {
-  for (const cause of causesOf(error)) {
-    if (cause instanceof RootfenceError && reasons.includes(cause.reason)) return cause.reason;
+  for (let depth = 0; error instanceof Error && depth < 32; error = error.cause, depth++) {
+    if (error instanceof RootfenceError && reasons.includes(error.reason)) return error.reason;
   }
   return undefined;
 }

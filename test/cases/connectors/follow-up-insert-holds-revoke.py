@@ -1,4 +1,4 @@
-# mark: fixed
+# mark: open
 """A revoke must not wait for a person only because it has refused a running job's insert.
 
 The worker, whose kind is not in OnlyAct, thinks for 3 s, enqueues a follow-up as the guide shows, and returns that error.

@@ -1,4 +1,4 @@
-# mark: fixed
+# mark: open
 """A repeated insert must make one effect, also if a plugin of the client encrypts the arguments.
 
 The same parent, key, kind and arguments are inserted twice. With --control the same code is in Config.Middleware.
