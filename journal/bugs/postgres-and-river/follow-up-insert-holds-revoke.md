@@ -11,6 +11,6 @@ Found by a tester of the connectors. A worker outside `OnlyAct` returned the err
 `Finished` also allows another run, so a worker that had acted before the insert [acted again after the resume](suspension-repeats-jobs-effect.md).
 
 **What stays open.** Only the worker can say that it has ended, with `riverguard.Finished(err)`. A kind in `OnlyAct` holds no permit outside `Act`, and [needs no mark](suspension-spends-jobs-attempt.md).
-If the `Act` of any other kind has succeeded before the refused insert, the job cannot run again, and its follow-up is never made. test/cases/connectors/suspension-after-act-loses-follow-up.py shows that.
+If the `Act` of any other kind has succeeded before the refused insert, the resume does not bring its follow-up. test/cases/connectors/suspension-after-act-loses-follow-up.py shows that.
 
 **Test.** test/cases/connectors/follow-up-insert-holds-revoke.py is expected to fail.

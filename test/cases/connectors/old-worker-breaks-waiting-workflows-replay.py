@@ -1,4 +1,4 @@
-# mark: fixed
+# mark: by-hand
 """A workflow that waits under a suspension must survive a rollout, in which a worker of 0.6.0 takes one of its tasks.
 
 A new worker schedules the watch, an old one takes over, and then a new one again. With --control all three are new.
