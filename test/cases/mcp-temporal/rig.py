@@ -254,7 +254,14 @@ class Rig:
         """workflows is a JavaScript module that exports them."""
         sdk = os.path.join(CHECKOUT, "sdk/temporal")
         for project in (os.path.join(CHECKOUT, "sdk/typescript"), sdk):
-            self.run([sdk + "/node_modules/.bin/tsc", "--project", project])
+            # Other scripts are reading dist, so each file is replaced whole.
+            os.makedirs(dist := project + "/dist", exist_ok=True)
+            with tempfile.TemporaryDirectory(dir=dist) as fresh:
+                self.run([sdk + "/node_modules/.bin/tsc", "--project", project, "--outDir", fresh])
+                for folder, _, names in os.walk(fresh):
+                    os.makedirs(target := dist + folder.removeprefix(fresh), exist_ok=True)
+                    for name in names:
+                        os.replace(f"{folder}/{name}", f"{target}/{name}")
         self.save("ts/package.json", '{"type": "module"}')
         os.mkdir(self.path("ts/node_modules"))
         for name, target in {
