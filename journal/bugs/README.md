@@ -91,6 +91,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 |---|---|
 | [An idle group repairs a loss in the store only once every group answers](archive/idle-group-waits-to-repair.md) | open |
 | [A root acts after the wait for the archive, although its revoke came during the wait](archive/no-revoke-while-store-is-down.md) | open |
+| [After one accepted loss, a pack that is away for a moment makes an incident NOT_FOUND, and `audit` exit 0](archive/old-loss-makes-incident-not-found.md) | open |
 | [While the store fails, a repeated stop names a later root's revoke](archive/repeated-stop-names-later-roots-revoke.md) | open |
 | [With the store down, a stop with an abandoned permit stayed pending and named no wait](archive/abandoned-stop-stays-pending.md) | fixed in part |
 | [An acknowledged stop was answered as forced once its root was archived or restored](archive/acknowledged-stop-turns-forced.md) | fixed in part |
@@ -194,6 +195,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [No certificate just after an acknowledgement](authority/no-certificate-after-acknowledgement.md) | open |
+| [A seal's certificate places a carrier on a person's word, and names no person](authority/seal-names-no-person.md) | open |
 | [After a rebind back to the birth root, children were still born under the other root](authority/rebind-back-changes-nothing.md) | fixed in part |
 | [An identity's repeated CreateRoot is refused](authority/repeated-create-by-identity-is-refused.md) | fixed in part |
 | [A revoke ended a step whose parent lived on, although the new root was empty](authority/step-ends-before-parent.md) | fixed in part |
@@ -271,6 +273,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [An edge that reaches the sinks but no authority stays ready, so revokes behind a balancer are not made](edges/edge-without-authority-keeps-callers.md) | open |
+| [Python and TypeScript clients with many idle connections still cannot leave a cut-off edge](edges/sdks-idle-connections-stay-at-cut-off-edge.md) | open |
 | [Behind a balancer, a Go client stayed at a cut-off edge](edges/client-stays-at-cut-off-edge.md) | fixed in part |
 | [An edge with a certificate for its balancer's name blocked a rotation of the CA](edges/balancers-certificate-blocks-rotation.md) | fixed |
 | [A Go client never left an edge whose zone was cut off](edges/client-stays-in-cut-off-zone.md) | fixed |
@@ -357,6 +361,9 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [A live API key in a block's label reaches auditors and the archive](operating/blocks-label-shows-key.md) | open |
+| [A moved copy's `status` gives the original's URLs as its own nodes', and calls them up](operating/copys-status-shows-originals-urls.md) | open |
+| [A worker's live token in its permit's operation, holder or reference reaches auditors](operating/permits-texts-show-token.md) | open |
 | [A copy that no offline move has marked still passes for the original](operating/unmarked-copy-acts-on-original.md) | open |
 | [The console stopped the wrong agents, or said what was not so](operating/console-untruths.md) | fixed in part |
 | [A backup under test acknowledged the original's revoke](operating/copy-acknowledges-originals-revoke.md) | fixed in part |
@@ -477,16 +484,23 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [Behind PgBouncer, a stopped process holds up a revoke](postgres-and-river/pgbouncer-stopped-holder-holds-revoke.md) | open |
+| [A plugin that encrypts arguments made a repeated insert act twice](postgres-and-river/plugin-makes-repeated-insert-act-twice.md) | open |
+| [A rebound agent's unique job ran twice](postgres-and-river/rebound-parents-unique-job-runs-twice.md) | open |
+| [pgguard rolled back every COMMIT that took over 10 s](postgres-and-river/slow-commit-never-commits.md) | open |
 | [A refused follow-up held the revoke that had refused it](postgres-and-river/follow-up-insert-holds-revoke.md) | fixed in part |
 | [A stopped carrier's unique job swallowed a live sibling's insert](postgres-and-river/stopped-siblings-unique-job-swallows-insert.md) | fixed in part |
+| [A suspension spent a River job's attempt](postgres-and-river/suspension-spends-jobs-attempt.md) | fixed in part |
 | [A COMMIT that was cancelled before its standby had it was confirmed](postgres-and-river/cancelled-commit-before-standby.md) | fixed |
 | [A guard's Close did not order its settlements before its return](postgres-and-river/close-without-ordering.md) | fixed |
 | [An old primary's permits starved the resolver](postgres-and-river/failover-starves-resolver.md) | fixed |
+| [An insert that was repeated across the upgrade acted twice](postgres-and-river/insert-repeated-across-upgrade-acts-twice.md) | fixed |
+| [A job that failed at an old worker was cancelled by a new one](postgres-and-river/job-retried-by-other-release-is-cancelled.md) | fixed |
 | [A process that died while PostgreSQL hung left a permit for a person](postgres-and-river/pg-hang-and-restart-needs-person.md) | fixed |
 | [Work that commits in plain pgx never committed under pgguard](postgres-and-river/pg-ordinary-work-never-commits.md) | fixed |
 | [The mark failed effects behind a busy PgBouncer](postgres-and-river/pgbouncer-queue-fails-marked-effects.md) | fixed |
-| [A plugin that encrypts arguments made a repeated insert act twice](postgres-and-river/plugin-makes-repeated-insert-act-twice.md) | fixed |
-| [A rebound agent's unique job ran twice](postgres-and-river/rebound-parents-unique-job-runs-twice.md) | fixed |
+| [A rebound agent's unique job was lost with its former root](postgres-and-river/rebound-agents-unique-job-is-lost.md) | fixed |
+| [A refused follow-up let a revoke be acknowledged while a call was under way](postgres-and-river/refused-insert-acknowledges-call-under-way.md) | fixed |
+| [A retry at a worker of another release sent another upstream key](postgres-and-river/retry-at-other-release-changes-upstream-key.md) | fixed |
 | [A River job completed without the rest of its worker](postgres-and-river/river-job-completes-without-its-rest.md) | fixed |
 | [A failed River job with `--no-effects` was marked completed](postgres-and-river/river-no-effects-failure-completes.md) | fixed |
 | [A kind in OnlyAct started its worker after the revoke](postgres-and-river/river-only-act-runs-after-revoke.md) | fixed |
@@ -498,9 +512,10 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A River worker's own middleware ran outside the permit](postgres-and-river/river-worker-middleware.md) | fixed |
 | [A running copy of PostgreSQL was taken for the original](postgres-and-river/running-copy-is-taken-for-the-original.md) | fixed |
 | [A service's other resolver voided pgguard's attempts](postgres-and-river/second-resolver-voids-transactions.md) | fixed |
-| [pgguard rolled back every COMMIT that took over 10 s](postgres-and-river/slow-commit-never-commits.md) | fixed |
-| [A suspension spent a River job's attempt](postgres-and-river/suspension-spends-jobs-attempt.md) | fixed |
+| [pgguard hung on a connection that fell silent at COMMIT](postgres-and-river/silent-connection-hangs-commit.md) | fixed |
+| [A suspension made a job with one attempt act twice](postgres-and-river/suspension-repeats-jobs-effect.md) | fixed |
 | [Two promotions gave one identity](postgres-and-river/two-promotions-one-identity.md) | fixed |
+| [A unique job ran twice under one root](postgres-and-river/unique-job-runs-twice-under-one-root.md) | fixed |
 
 ## providers
 
@@ -538,6 +553,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Allowing a tenant's header made two tenants' payments one](proxy/allowed-tenant-header-merges-payments.md) | fixed |
 | [A second boundary took an override past the check](proxy/boundary-decoy-passes-override.md) | fixed |
 | [A retry through a 307 with brackets got 422 from Python's clients](proxy/bracket-in-hop-gets-422.md) | fixed |
+| [A key such as `3,3` lost its replay at the upgrade](proxy/comma-key-loses-its-replay.md) | fixed |
 | [A copy of a redirected request got `KEY_REUSED`, though its effect had happened](proxy/copy-of-redirected-request-gets-422.md) | fixed |
 | [A `service set` just after a proxy's first start kept half of a list](proxy/early-set-forgets-configured-headers.md) | fixed |
 | [An edge kept the settings of a node that was down](proxy/edge-keeps-dead-nodes-settings.md) | fixed |
@@ -554,7 +570,9 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The declared time ended a job that was seen to run](proxy/finished-within-ends-running-job.md) | fixed |
 | [The proxy cut off a read that would have ended by itself](proxy/flowing-read-cut-leaves-permit.md) | fixed |
 | [A found 202 with a refused job was certified as committed](proxy/found-202-with-refused-status-is-committed.md) | fixed |
+| [A found 202's body ended a job that still ran](proxy/found-202s-body-ends-headers-job.md) | fixed |
 | [A lost 406 was certified as refused](proxy/found-406-counts-as-no-effect.md) | fixed |
+| [A finding with the status 500 ended the permit of a running job](proxy/found-500-ends-running-job.md) | fixed |
 | [The retry of a lost range got other bytes](proxy/found-range-gives-other-bytes.md) | fixed |
 | [A found answer showed a secret in UTF-16](proxy/found-utf16-answer-shows-secret.md) | fixed |
 | [Going back to a proxy's first upstream gave it the other's credential](proxy/going-back-to-first-upstream.md) | fixed |
@@ -585,6 +603,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A request without a token passed the list of allowed calls](proxy/observe-passes-the-allow-list.md) | fixed |
 | [In observe mode, clean answers in another charset were withheld](proxy/observe-withholds-clean-answers.md) | fixed |
 | [In a rolling upgrade, a 0.4.0 leader ended a job that was not listed yet](proxy/old-leader-ends-unlisted-job.md) | fixed |
+| [One root's uploads took every file for bodies](proxy/one-root-takes-all-files-for-bodies.md) | fixed |
 | [A request with one more header got another request's receipt](proxy/other-header-gets-first-receipt.md) | fixed |
 | [A redirected request that never ran was told `committed`](proxy/other-request-told-committed.md) | fixed |
 | [A decoy in Content-Type took an override past the check](proxy/override-passes-the-check.md) | fixed |
@@ -618,15 +637,18 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Scopes saw another path than the API did](proxy/scope-matches-another-path.md) | fixed |
 | [The alias for the base with a slash passed a scope](proxy/slash-path-passes-the-scope.md) | fixed |
 | [A slow answer with a length had no receipt](proxy/slow-answer-has-no-receipt.md) | fixed |
+| [A slow read was cut off while its agent retried it](proxy/slow-read-is-cut-off-while-its-agent-retries.md) | fixed |
 | [A SOAP request with one boundary was refused](proxy/soap-boundary-refused.md) | fixed |
 | [A node that missed a change served by the old settings](proxy/stale-node-serves-by-old-settings.md) | fixed |
 | [A stop missed a job because a sibling had one at the same URL](proxy/stop-misses-job-taken-for-poll.md) | fixed |
 | [One stream of events held a suspension for good](proxy/subscription-holds-suspension.md) | fixed |
+| [A suspension made a slow read's key answer 424 for good](proxy/suspension-loses-reads-answer.md) | fixed |
 | [A trailing slash widened a scope](proxy/trailing-slash-widens-scope.md) | fixed |
 | [An answer whose charset is in no registry was withheld](proxy/unknown-charset-loses-answer.md) | fixed |
 | [An answer that the proxy had not kept hid its job](proxy/unread-answer-hides-job.md) | fixed |
 | [Upgrading all of a service's nodes at once strands a proxy's calls](proxy/upgrade-at-once-strands-call.md) | fixed |
 | [In a rolling upgrade, an old leader could not follow a newer proxy's job](proxy/upgrade-leaves-jobs-unfollowed.md) | fixed |
+| [Midway through the upgrade, jobs held revokes and the remedy was refused](proxy/upgrade-strands-allowed-job.md) | fixed |
 | [A node voided an attempt at another upstream than it had gone to](proxy/upgraded-follower-voids-at-other-upstream.md) | fixed |
 | [A slow upload was admitted by the old settings](proxy/upload-outlasts-service-set.md) | fixed |
 | [A varying prefix made an allowed tenant's header count for nothing](proxy/varying-prefix-swallows-tenant-header.md) | fixed |
@@ -744,9 +766,11 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [In observe mode, a service without a secret loses its answers while most sinks are away](secrets/outage-withholds-unfenced-answers.md) | open |
 | [A key in a person's note reached auditors](secrets/note-shows-key-and-token.md) | fixed in part |
 | [Reasons that an earlier release stored still showed their secrets](secrets/old-reasons-show-secrets.md) | fixed in part |
 | [A resolver's question and a gateway's handshake skipped the record of secrets](secrets/resolver-and-handshake-skip-the-record.md) | fixed in part |
+| [With two services before one API, an agent read the other's OAuth token](secrets/sibling-service-shows-oauth-token.md) | fixed in part |
 | [A former secret showed if it was unmarked, short or one of many](secrets/unrecorded-secret-shows.md) | fixed in part |
 | [A URL in a body can lead a client to send its token elsewhere](secrets/body-url-leads-token-away.md) | assumed |
 | [A key that was rotated under an earlier release is not masked after the upgrade](secrets/upgrade-forgets-former-secret.md) | assumed |
@@ -754,6 +778,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A key that is the user of Basic authentication was shown](secrets/basic-user-key-not-masked.md) | fixed |
 | [A Host line in the credential file was never sent](secrets/credential-host-not-sent.md) | fixed |
 | [An answer in an EBCDIC charset showed the credential](secrets/ebcdic-answer-shows-credential.md) | fixed |
+| [After the upgrade, a placeholder that was replaced long ago withheld answers](secrets/former-placeholder-withholds-answers.md) | fixed |
 | [A restart unmasked the former secrets](secrets/former-secret-after-restart.md) | fixed |
 | [A former upstream's OAuth token was not masked](secrets/former-upstreams-token-shows.md) | fixed |
 | [Tokens for a former upstream pushed out the recorded ones, and every proxy refused](secrets/former-upstreams-tokens-stop-service.md) | fixed |
@@ -770,24 +795,29 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A job was polled with an expired token once the OAuth scope or client had changed](secrets/new-oauth-client-strands-job.md) | fixed |
 | [With two OAuth proxies, no sink that was upgraded first became ready](secrets/oauth-upgrade-has-no-ready-first-node.md) | fixed |
 | [In observe mode an agent could read the proxy's credential](secrets/observe-shows-credential.md) | fixed |
+| [An edge of release 0.6.0 refused every agent once the nodes were upgraded](secrets/old-edge-refuses-after-version-rises.md) | fixed |
+| [The first upgraded MCP gateway stopped those of release 0.6.0](secrets/old-gateway-refuses-beside-new-one.md) | fixed |
 | [A stream that was opened in observe mode showed the service's first secret](secrets/open-stream-shows-first-secret.md) | fixed |
 | [An operator's key sent the upstream's credential to another host](secrets/operator-takes-credential.md) | fixed |
+| [An operator's key sent one service's credential to another service's host](secrets/operator-takes-other-services-credential.md) | fixed |
 | [A key in the upstream's path was shown to agents](secrets/path-key-not-masked.md) | fixed |
 | [The private part of a reference got into the ledger](secrets/private-reference-in-row.md) | fixed |
 | [An agent could push a valid OAuth token out of the mask](secrets/provoked-401s-unmask-a-token.md) | fixed |
 | [A proxy did not mask secrets that its peers knew](secrets/proxy-misses-peers-secrets.md) | fixed |
+| [`public = TEXT` did not free a former short password](secrets/public-line-does-not-free-basic-password.md) | fixed |
 | [An identity's token in a reason was stored whole](secrets/reason-shows-identity-token.md) | fixed |
 | [A 307's location was written to the archive](secrets/redirect-query-in-archive.md) | fixed |
 | [The resolver did not get the user of the upstream's URL](secrets/resolver-lacks-url-credential.md) | fixed |
 | [A node could not start without a credential file that was replaced](secrets/restart-needs-replaced-credential-file.md) | fixed |
 | [A secret that was changed to another tenant's ended permits](secrets/rotated-secret-asks-wrong-tenant.md) | fixed |
-| [With two services before one API, an agent read the other's OAuth token](secrets/sibling-service-shows-oauth-token.md) | fixed |
+| [Another service's OAuth token, which release 0.6.0 masked, showed](secrets/siblings-token-shows-after-upgrade.md) | fixed |
 | [An upload that outlasted an OAuth token got 401 on every try](secrets/slow-upload-gets-expired-token.md) | fixed |
 | [An edge that had stalled showed a new secret](secrets/stalled-edge-shows-new-secret.md) | fixed |
 | [A request's own token reached the API in its body](secrets/token-in-body-reaches-api.md) | fixed |
 | [A token in an idempotency key reached the ledger, auditors and the API](secrets/token-in-key-reaches-ledger.md) | fixed |
 | [Auditors could read the secret in a trust's keys URL](secrets/trusts-keys-url-shows-secret.md) | fixed |
 | [The resolver was asked as another tenant](secrets/unmarked-key-asks-wrong-tenant.md) | fixed |
+| [The upgrade stopped one of two services that shared an OAuth client](secrets/upgrade-stops-service-with-shared-client.md) | fixed |
 | [An answer in UTF-16 showed the credential](secrets/utf16-answer-shows-credential.md) | fixed |
 | [A secret in XML's wrapped base64 leaked if the answer was split there](secrets/xml-wrapped-secret-split.md) | fixed |
 
@@ -795,18 +825,22 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [An activity waits for a service that it never calls](temporal/activity-waits-for-unrelated-service.md) | open |
 | [A child that started without a carrier fails although it was rebound](temporal/child-of-full-root-is-lost-despite-rebind.md) | open |
+| [Mended code cannot replay a revoked Go parent that has panicked](temporal/mended-panic-cannot-replay.md) | open |
 | [An activity that a worker of 0.5.0 began does not move with its workflow](temporal/old-workers-activity-stays-behind.md) | open |
 | [A revoked parent's timeout ends its rebound child](temporal/parents-timeout-ends-rebound-child.md) | open |
 | [A workflow that completed under a suspension never started its detached child](temporal/suspension-loses-detached-child.md) | fixed in part |
+| [A suspension that voided an effect spent the activity's attempt](temporal/suspension-spends-activitys-attempt.md) | fixed in part |
 | [A child's start waited up to 512 s after a resume](temporal/temporal-child-waits-after-resume.md) | fixed in part |
 | [A revoked workflow's cleanup cancelled its rebound child by id](temporal/cleanup-cancels-rebound-child.md) | fixed |
+| [A waiting workflow could not be replayed after an old worker's task](temporal/old-worker-breaks-waiting-workflows-replay.md) | fixed |
 | [A panic under FailWorkflow ended a rebound child](temporal/panic-ends-rebound-child.md) | fixed |
+| [A rebound TypeScript activity was retried without end](temporal/rebound-activity-is-retried-for-ever.md) | fixed |
 | [A worker whose key was refused let a revoked workflow end its rebound child](temporal/refused-key-ends-rebound-child.md) | fixed |
 | [A signal handler's failure ended a rebound child](temporal/signal-handler-ends-rebound-child.md) | fixed |
 | [A service's suspension filled a workflow's root with probes](temporal/suspended-service-fills-workflows-root.md) | fixed |
 | [A service's suspension filled a waiting workflow's history](temporal/suspended-service-terminates-wide-workflow.md) | fixed |
-| [A suspension that voided an effect spent the activity's attempt](temporal/suspension-spends-activitys-attempt.md) | fixed |
 | [A short suspension had Temporal terminate a workflow with large arguments](temporal/suspension-terminates-workflow-with-large-arguments.md) | fixed |
 | [After a suspension, activities started again with other arguments](temporal/temporal-arguments-change-under-suspension.md) | fixed |
 | [A closing workflow lost signals while the authority was out of reach](temporal/temporal-closing-run-drops-signals.md) | fixed |

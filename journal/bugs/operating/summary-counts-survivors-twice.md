@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** the fixer of [the same mistake in the console](console-untruths.md). Two revoked roots shared twelve rebound carriers, and the summary counted fourteen.
+**Found by** reading, after [the same mistake in the console](console-untruths.md). Two revoked roots shared twelve rebound carriers, and the summary counted fourteen.
 
 **Cause.** An epoch names only its first survivors, and only named ones were counted once.
 
