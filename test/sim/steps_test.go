@@ -62,3 +62,11 @@ func TestSeedsWithStepsAndSuspensions(t *testing.T) {
 		})
 	}
 }
+
+func TestStepScripts(t *testing.T) {
+	t.Parallel()
+	runScripts(t, []script{{"a step is rebound without its parent", three, func(w *world) {
+		_, parent := w.agent()
+		w.rebind(w.rootIn(1), w.child(parent, "step2"))
+	}}})
+}
