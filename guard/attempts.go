@@ -51,7 +51,7 @@ func attemptOf(permit *apiv1.Permit) (Attempt, error) {
 		Operation: permit.Operation, PayloadDigest: permit.PayloadDigest, VoidScope: permit.VoidScope,
 		ExternalRef: permit.ExternalRef, HolderState: permit.HolderState, Awaited: permit.Fenced,
 		Suspended: permit.Suspended, KeyScope: scopeOfHolder(permit.Holder), permit: permit.Permit,
-		holder: permit.Holder, Traits: listed, Quiet: isQuiet(permit), MayGoOn: permit.MayGoOn,
+		holder: permit.Holder, Traits: listed, Quiet: isQuiet(permit),
 	}, err
 }
 

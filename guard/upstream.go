@@ -51,8 +51,6 @@ type Attempt struct {
 	Quiet bool
 	// Awaited is for a Resolver: the root is fenced, and its revoke waits for this attempt.
 	Awaited bool
-	// MayGoOn goes with Awaited: only a seal waits, or the carrier has another live root. Let the work finish.
-	MayGoOn bool
 	// Suspended is for a Resolver: a suspension waits for this attempt.
 	Suspended bool
 	// ExternalRef is for a Resolver: what the holder kept when it left the permit open, such as a task's id.

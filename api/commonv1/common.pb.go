@@ -1106,10 +1106,7 @@ type Permit struct {
 	// The outlasts of its holder's report, if something works on.
 	LeftBehind string `protobuf:"bytes,25,opt,name=left_behind,json=leftBehind,proto3" json:"left_behind,omitempty"`
 	// How long ago it was admitted, or its holder last checked it. A node of release 0.5.0 gives 0.
-	SilenceMs uint64 `protobuf:"varint,40,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
-	// It is fenced, but nobody has ended its work: only a seal waits for it, or its carrier has another live root.
-	// A node of release 0.6.0 gives false.
-	MayGoOn       bool `protobuf:"varint,60,opt,name=may_go_on,json=mayGoOn,proto3" json:"may_go_on,omitempty"`
+	SilenceMs     uint64 `protobuf:"varint,40,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1324,13 +1321,6 @@ func (x *Permit) GetSilenceMs() uint64 {
 		return x.SilenceMs
 	}
 	return 0
-}
-
-func (x *Permit) GetMayGoOn() bool {
-	if x != nil {
-		return x.MayGoOn
-	}
-	return false
 }
 
 type ListPermitsRequest struct {
@@ -1615,7 +1605,7 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\n" +
 	"settled_by\x18\x0f \x01(\tR\tsettledBy\x12\x12\n" +
 	"\x04note\x18\x10 \x01(\tR\x04note\x12\x16\n" +
-	"\x06amends\x18\x11 \x01(\tR\x06amends\"\x84\x06\n" +
+	"\x06amends\x18\x11 \x01(\tR\x06amends\"\xe8\x05\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\x12\x1d\n" +
 	"\n" +
@@ -1648,8 +1638,7 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\vleft_behind\x18\x19 \x01(\tR\n" +
 	"leftBehind\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18( \x01(\x04R\tsilenceMs\x12\x1a\n" +
-	"\tmay_go_on\x18< \x01(\bR\amayGoOn\"\xdf\x01\n" +
+	"silence_ms\x18( \x01(\x04R\tsilenceMs\"\xdf\x01\n" +
 	"\x12ListPermitsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x19\n" +

@@ -145,12 +145,13 @@ func (c *conversation) awaitAuthority(ctx context.Context) error {
 	}
 }
 
-// holdsSuspension reports that the permit of the call, or of its task, is open. No suspension has succeeded then.
+// holdsSuspension reports that a suspension, and no fence, waits for the permit of the call or of its task.
+// The suspension of a rebound carrier's new root does not wait for a permit under its first.
 func (c *conversation) holdsSuspension(ctx context.Context) bool {
 	open, _ := c.gateway.tasks.sink.openAttempts(ctx)
 	for id, attempt := range open {
 		if id == c.attempt || c.request.task.ID != "" && taskOf(attempt).name() == c.request.task.name() {
-			return true
+			return attempt.Suspended && !attempt.Awaited
 		}
 	}
 	return false

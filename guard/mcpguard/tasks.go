@@ -162,7 +162,7 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 	var err error
 	seen, ended := r.ended.Get(attempt.ID)
 	if !ended {
-		seen, err = r.observeTask(ctx, t, attempt.Awaited && !attempt.MayGoOn)
+		seen, err = r.observeTask(ctx, t, attempt.Awaited)
 	}
 	if errors.Is(err, errUndeclinable) {
 		// It can never end by itself. Nobody knows what it did before it asked.

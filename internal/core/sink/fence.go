@@ -66,22 +66,6 @@ func isFencedFor(root *pb.SinkRoot, carrier ident.Carrier) bool {
 	return root.GetFenceIndex() != 0 || root.GetStopped().Has(carrier) || root.GetSealed().Has(carrier)
 }
 
-// isOnlySealed reports a fenced permit for which neither a revoke nor an operator's stop waits.
-func (m *machine) isOnlySealed(p *permit) bool {
-	root := m.roots.Get(string(p.root))
-	return root.GetFenceIndex() == 0 && !slices.ContainsFunc(root.GetDrainingStops(), func(id []byte) bool {
-		_, only := m.scopeOf(viewRoot(id))
-		return !only.GetSeal() && only.Covers(p.carrier)
-	})
-}
-
-func (m *machine) hasUnfencedRoot(carrier ident.Carrier) bool {
-	roots := m.rootsOf(carrier)
-	return !roots.birthFenced || slices.ContainsFunc(roots.granted, func(root []byte) bool {
-		return !m.fencedFor(roots, viewRoot(root))
-	})
-}
-
 // within returns the root's open permits that a fence covers. The slice is valid until a permit opens or closes.
 func (ps *permits) within(root ident.Root, only *pb.Subset) []*permit {
 	open := ps.byRoot.of(root)

@@ -206,7 +206,6 @@ func (r *role) describe(p *permit, now moment, query listQuery) *apiv1.Permit {
 		Voidable: admit.Voidable, VoidScope: string(admit.VoidScope), HolderState: r.holderState(p),
 		Suspended: p.suspended, SilenceMs: uint64(r.silence(p, now).Milliseconds()),
 	}
-	out.MayGoOn = p.isFenced() && (r.isOnlySealed(p) || r.hasUnfencedRoot(p.carrier))
 	admit.allTraits().Describe(out, p.stop.leftBehind())
 	if p.stop != nil {
 		out.ExternalRef = string(p.stop.ExternalRef)

@@ -1,13 +1,11 @@
 # A seal cancelled a live root's task
 
-Status: fixed.
+Status: open.
 
 Found by a tester of the connectors. A sub-agent handed a waiting task to its parent and finished. With no revoke or stop, the task got `cancel`.
 
 **Cause.** A seal fences its carriers' permits as a stop does, and the resolver could not tell the two apart.
 
-**Fix.** The permit has [`mayGoOn`](rebound-tasks-question-is-declined.md) until a revoke or an operator's stop also waits for it.
+**An attempt, which was undone.** The permit had [`mayGoOn`](rebound-tasks-question-is-declined.md) until a revoke or an operator's stop also waited for it. A task that nobody answered then held its seal, which was taken for a small cost. But a seal holds all its other carriers too, so [the root filled up](abandoned-tasks-fill-root.md) with no fault. To decline only after `--timeout` was not tried.
 
-**Cost.** A task that nobody answers holds the seal, as any open permit does.
-
-**Test.** test/cases/connectors/seal-cancels-waiting-task.py.
+**Test.** test/cases/connectors/seal-cancels-waiting-task.py, which is expected to fail.

@@ -6,7 +6,7 @@ Found by a tester of the connectors. A root was suspended while a tool waited fo
 
 **Cause.** `ask` declined at any refusal of its check, and at the fence of the permit's root.
 
-**Fix.** `ask` watches the carrier under all its roots. Under a suspension the response passes if the call's permit is still open, since the suspension cannot have succeeded then. Any other passing refusal is tried again until the question's deadline.
+**Fix.** `ask` watches the carrier under all its roots. Under a suspension the response passes only if [the suspension waits for the call's permit](confirmation-passes-acknowledged-suspension.md). Any other passing refusal is tried again until the question's deadline.
 
 **Cost.** The first root's revoke waits for a rebound agent's response, for up to three quarters of `--timeout`.
 

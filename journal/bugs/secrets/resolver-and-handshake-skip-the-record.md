@@ -11,6 +11,6 @@ A gateway served its handshake as it had masked it at its start. A proxy that ha
 
 **Still open.** A proxy that a program embeds without `Store`, `Peers` and `Witnesses` knows only its own secrets. `TestEmbeddedProxiesStillShowEachOthersSecrets` in guard/httpguard expects that.
 
-**Cost.** A revoke can wait for the control group after a rotation. A gateway that lacks a secret refuses `initialize` and `tools/list` too.
+**Cost.** A revoke can wait for the control group after a rotation. A gateway that lacks a secret refuses `initialize` and `tools/list` too, and so does [one whose sinks are away](../mcp/handshake-needs-cluster.md).
 
 **Tests.** `TestASecretIsLentOnlyOnceItIsRecorded` in guard/internal/outbound, and `TestAGatewayThatLacksASecretGivesNothingOfItsHandshake` in guard/mcpguard.

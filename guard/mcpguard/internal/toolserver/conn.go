@@ -34,7 +34,7 @@ type Request struct {
 	HoldsRevoke bool
 	// MayWorkOn reports an answer after which the server may still be at work. It is needed with HoldsRevoke.
 	MayWorkOn func(Reply) bool
-	// EndsInDoubt means that the call's permit ends even after such an answer, or none.
+	// EndsInDoubt means that the call's permit ends even if no answer comes.
 	EndsInDoubt bool
 	// Vouch returns nil if a process has given the task's id to no other call. It is needed with CallAboutTask.
 	Vouch func(context.Context) error
@@ -273,8 +273,8 @@ func (c *conn) answer(request mcpwire.Object, owner *call) {
 	forAgent := slices.Contains([]string{"sampling/createMessage", "elicitation/create"}, method)
 	askers := []*call{owner}
 	if owner == nil {
-		// On the session's own stream, nothing says which call asks.
-		askers = slices.Collect(maps.Values(c.calls))
+		// On the session's own stream, nothing says which call asks. The newest leaves the agent the most time.
+		askers = slices.SortedFunc(maps.Values(c.calls), func(a, b *call) int { return b.deadline.Compare(a.deadline) })
 	}
 	askers = slices.DeleteFunc(askers, func(running *call) bool { return running.Ask == nil })
 	switch {

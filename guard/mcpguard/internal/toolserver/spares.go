@@ -98,7 +98,7 @@ const (
 	asTask afterlife = iota
 	// asDoubt is for one that got no answer, or an error after which the tool may work on and start a helper.
 	asDoubt
-	// asEndedDoubt is asDoubt for a read whose own permit a declaration ends, which says nothing of its helpers.
+	// asEndedDoubt is asDoubt for an unanswered read. A declaration ends its permit, but says nothing of its helpers.
 	asEndedDoubt
 )
 
@@ -153,7 +153,7 @@ func (t *rootProcesses) afterCall(
 	case s == nil:
 	case isTask:
 		s.staysOpen <- asTask
-	case request.isInDoubt(reply, err) && request.EndsInDoubt:
+	case err != nil && request.isInDoubt(reply, err) && request.EndsInDoubt:
 		s.staysOpen <- asEndedDoubt
 	case request.isInDoubt(reply, err):
 		s.staysOpen <- asDoubt
