@@ -10,4 +10,4 @@ Found by a tester of the gateway's fixes. A tool asked for a confirmation. Its c
 
 **Cost.** A suspension past that deadline fails the call.
 
-**Test.** test/cases/connectors/confirmation-passes-acknowledged-suspension.py.
+**Test.** test/cases/connectors/confirmation-passes-acknowledged-suspension.py takes minutes, so CI runs it as confirmation-passes-within-short-timeout.py.

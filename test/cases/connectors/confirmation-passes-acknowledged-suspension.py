@@ -1,4 +1,4 @@
-# mark: fixed
+# mark: by-hand
 """A tool asks for a confirmation. Its carrier is rebound, the first root is revoked, and the new root's suspension succeeds.
 The carrier now has no root that may act, so its "accept" must not make the tool pay. With --control it is not rebound."""
 
@@ -56,7 +56,8 @@ def body(rig):
     port = claim_ports()
     rig.launch([sys.executable, rig.save("server.py", SERVER), str(port)])
     wait_for(rig.effects, 20, "the server does not listen")
-    gateway = rig.gateway("--lock-file", rig.path("lock"), "--upstream", f"http://127.0.0.1:{port}/mcp")
+    brief = ["--timeout", "40s"] if "--short-timeout" in sys.argv else []
+    gateway = rig.gateway(*brief, "--lock-file", rig.path("lock"), "--upstream", f"http://127.0.0.1:{port}/mcp")
     carrier, seen = rig.spawn(rig.root("run"), "a"), {}
     agent = Agent(gateway.url, carrier["token"], capabilities={"elicitation": {"form": {}}})
 
