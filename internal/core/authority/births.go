@@ -92,8 +92,6 @@ func (m *machine) planBirth(b *pb.Birth, room [][]byte) (out born, writes bool) 
 	}
 
 	missing, weight := 0, 0
-	// Steps that are born under their parent's new root follow it there, and get the room of followers.
-	areFollowers := parent.Birth != root && m.version >= topology.SeventhVersion
 	for data := b.Entries; len(data) > 0; {
 		var e manifest.Entry
 		e, data = manifest.NextEntry(data)
@@ -103,7 +101,7 @@ func (m *machine) planBirth(b *pb.Birth, room [][]byte) (out born, writes bool) 
 		}
 		out.carriers = append(out.carriers, key)
 		if key == nil {
-			missing, weight, areFollowers = missing+1, weight+e.Weight(root), areFollowers && e.IsStep()
+			missing, weight = missing+1, weight+e.Weight(root)
 		}
 	}
 	switch preferred := preferredHolders(record, parent, holding); {
@@ -117,7 +115,7 @@ func (m *machine) planBirth(b *pb.Birth, room [][]byte) (out born, writes bool) 
 	case isSuspended(record):
 		return born{err: errSuspended(root)}, false
 	}
-	if err := m.roomWithin(m.limitFor(areFollowers), missing, weight, root, record); err != nil {
+	if err := m.roomFor(missing, weight, root, record); err != nil {
 		return born{err: err}, false
 	}
 	return out, true

@@ -135,11 +135,6 @@ func (m *machine) needsStopOrder(root ident.Root, carrier ident.Carrier) bool {
 	return (len(h.GetHolders()) > 0 || h.GetAnchor() == pb.Anchor_ANCHOR_HOLDS) && h.StopOrder == nil
 }
 
-// isLateStop reports that the root's finish or expiry stands for the carrier's stop, and is in no incident yet.
-func (m *machine) isLateStop(root ident.Root, carrier ident.Carrier) bool {
-	return m.version >= topology.SeventhVersion && m.isUnattended(m.peek(root)) && m.answerToStop(root, carrier) == root
-}
-
 // checkStop refuses what a dry run must refuse too.
 func (m *machine) checkStop(root ident.Root, carrier ident.Carrier) error {
 	record := m.peek(root)
@@ -172,7 +167,7 @@ func (m *machine) planStop(s *pb.StopCarrier) (_ result, writes bool) {
 	case isNew && root == carrier.Birth && proto.Size(&pb.RootRecord{Stops: m.peek(root).Stops}) > maxStopsBytes:
 		return result{refusal: reason.TooLarge.Errorf("%s has no room for more stops; revoke the root", root)}, false
 	default:
-		return result{}, isNew || m.needsStopOrder(root, carrier) || m.isLateStop(root, carrier)
+		return result{}, isNew || m.needsStopOrder(root, carrier)
 	}
 }
 
@@ -186,9 +181,6 @@ func (m *machine) stop(s *pb.StopCarrier, entry replica.Entry, timeMs int64) res
 		if h.StopOrder = s.Order; len(h.Holders) > 0 && m.version >= topology.SeventhVersion {
 			m.ordered.Put(string(s.Carrier), member)
 		}
-	}
-	if m.isLateStop(root, carrier) {
-		m.noteLateRevoke(root, m.root(root), &pb.Cut{Actor: s.Order.Actor, Reason: s.Order.Reason}, timeMs)
 	}
 	if m.answerToStop(root, carrier) != "" {
 		return result{}

@@ -1,13 +1,11 @@
 # A stop under a finished run was in no incident
 
-Status: fixed.
+Status: open.
 
 **Found by** a check of clients' records. A run finished while a carrier's call was open. That carrier's stop was pending, but the incident's bundle was whole and verified.
 
 **Cause.** The run's own cut answered the stop, so nothing was written, and nothing tied that epoch to the key and its reason. A revoke already had a rule for this.
 
-**Fix.** From cluster version 7, such a stop puts the epoch into its incident as a late revoke does.
-
-**Cost.** The first such stop of an epoch writes one entry.
+**Attempt.** Such a stop was logged as a late revoke of the whole root. That used up the root's one late revoke, so [a later incident lacked the root](stop-keeps-root-out-of-later-incident.md). It also [put the root's other carriers into the stop's incident](stops-incident-takes-strangers.md). It was undone. A fix needs a record that names the carrier.
 
 **Tests.** test/cases/authority/stop-under-ended-root-is-in-no-bundle.py.

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** At that version a copy counts a member as an original only once the member has joined and caught up, which its answer does say.
 
-**Cost.** At version 6, a copy joins a little later, and needs a vouch if the only original lags. Answers of version 5 say neither, and a backup of 0.6.0 has nothing that shows it as a copy after a reboot.
+**Cost.** At version 6, a copy joins a little later, and needs a vouch if [every original lags](one-moved-disk-stops-group-in-upgrade.md). Answers of version 5 say neither, and a backup of 0.6.0 has nothing that shows it as a copy after a reboot.
 
 **Tests.** test/cases/disks/backup-from-before-upgrade-forgets-revoke.py.
