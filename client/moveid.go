@@ -28,10 +28,9 @@ func (c *Client) checkMoveID(answer *apiv1.GetMapResponse) error {
 }
 
 // askMoveID checks the server before the connection carries any call. The client compares, and not the server,
-// since the original of a copy may run a release that knows nothing of moves. A cluster that was never moved
-// has only its own addresses in its map, so its clients check only the source of each map.
+// since the original of a copy may run a release that knows nothing of moves.
 func (c *Client) askMoveID(conn net.Conn, u *url.URL) error {
-	if c.moveID == nil || *c.moveID == "" {
+	if c.moveID == nil {
 		return nil
 	}
 	question := fmt.Sprintf(`{"knownVersion":"%d"}`, uint64(math.MaxUint64))
