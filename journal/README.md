@@ -211,3 +211,8 @@ One entry for each design decision: the problem, the options with their figures,
 ## Bugs
 
 [The index of bugs](bugs/README.md) lists them by area, with the open ones first. Each entry says how the bug showed, its cause, the fix or why there is none, and its test.
+
+## Fixing bugs
+
+- [Fixes that broke working use](fixes-that-broke-working-use.md)
+- [Leads that nobody has tried](untried-leads.md)

@@ -1,0 +1,88 @@
+# Leads that nobody has tried
+
+Testers of release 0.7.0 read these in the code, or saw them once, and made no script. So none is known to be a bug, and a later fix may have ended any of them.
+
+## The core
+
+- A carrier gets `SUSPENDED`, and not `REVOKED`, just after it has ended: 4 times. In the one that was traced it was a step at a suspended service, and lasted under 30 ms. The acknowledgement does not wait for the feed's `Ended`.
+- A rebind does not name a sealed step in `stepsLeftBehind`.
+- A step's spawn that `shareRoots` refuses with `TOO_LARGE` has already taken a place in the newest root, for good.
+- `ListBlocks` shows a block that only some shards have as standing, and nothing completes it if the caller gives up.
+- A block's retry after an `Unblock` succeeds although no block stands (`blockAndMatch`).
+- `relay.Call.Qualify` passes a final refusal after an uncertain attempt. A late first attempt of a `Rebind` or `CreateRoot` could land after `TOO_LARGE` or a block's `FORBIDDEN`.
+- A rebind gets `IN_PROGRESS` while the store is down, if one of the carrier's ended steps was born under a root that is archived (`bringSteps`).
+- Roots expire while only the control group is down and renewals get `STALE_VIEW`. The shard's clock stops only for suspicion.
+- `RevokeCarrier` takes a blank reason, and `shorten` drops `Stop`.
+- A new edge before 0.6.0 nodes accepts `ResumeServices` with `suspension`, and the node ignores the condition. New nodes at version 6 refuse it. `Unblock` with `revision` was not tried.
+- `Resume` with exact epochs and another key's request id gets `KEY_REUSED`. docs/api.md exempts exact epochs, in the table of a revoke's fields.
+- `mayHaveSpared` is asked only while the stop's root is live, so the warning for a 0.6.0 rebind goes while that root's revoke is pending.
+- `Vouch` has no `changeId`, although docs/api.md exempts only `CreateKey`.
+- Python and TypeScript renewals lose their order at a 0.6.0 edge, even at version 7.
+- A late `SetService` runs `holdUnused` and `endHold` before its id is looked up.
+- authority-0 was replaced by authority-3, authority-2 died, and authority-1 started empty. After 8 s its vouch was refused with "reaches no other node of the authority", though authority-3 ran. 8 s later one passed that also named the removed authority-0 in `--stopped`. Seen once.
+- By reading, `removeOrphans` deletes a neighbor's keepsake while its data directory is away, so that a snapshot which is then put back goes unnoticed without a reboot.
+- By reading, a forked node in a crash loop can make a sound member exit at its start (`stopsBeforeJoining`).
+- Not tried: cut links and pauses during moves, shared logs, more than 128 reigns, and reigns after a restore.
+- In the colocated layout with five replicas, the independent check saw no repair in 30 s, three times (`-repairs 1 -seed 3`).
+- `hearEdge` and `joinEdge` believe a named holder, so one edge's key could confirm a change of settings for another.
+
+## The operator's tools
+
+- `ParseRows` drops its lists' notes and unread lines, so a sorted export silently loses the rows above its header.
+- **Seen once:** a restore in the middle of a move, with both places named, lacked 500 confirmed rows from after the time that it printed. It takes one place whole, and does not say whether the other has later history of some group.
+- A printed `service set` with a hidden part is a comment, but the `service declare` after it is not. Pasted, it declares for the description's upstream.
+- An `init --restore-from` that is killed between the claim and cluster.json cannot be run again in that directory.
+- `shorten` in internal/server/authorityapi/revoke.go drops `Suspension` and `Stop`, so a large pending `suspend` would call suspended roots "not known to be stopped".
+- **Seen once:** `revoke --carrier` of a carrier that never existed exits 0 once its root is a tombstone.
+- `restore` is an actor without brackets, so a key might have that name.
+- One malformed key beside good ones in an issuer's set (RSA with only `x5c`) keeps `status` at 3, and a forged token at UNAVAILABLE for all of 7 s. 0.6.0: healthy, and UNAUTHENTICATED. Good tokens and signals work. Perhaps meant.
+- `set-address --offline` on a stopped `dev` directory exits 1 (no cluster.json), yet has moved the node. 0.6.0 too.
+- `service add --shared` straight after `rotate signing add` waited over 60 s, saying "restart it". Not compared with 0.6.0.
+- After a restore into a new place, `archive check` exits 3 for the claimed old places. Not compared with 0.6.0.
+- A revoke's saved set goes by the cluster's id alone, so the original takes up a copy's set from the same `--out`. It exits 1 and says so. Try a set that the copy left pending.
+- `askNodes` asks at the map's URLs, so after an unfinished offline move a running cluster looks stopped.
+- `checkPlanIfUp` takes a refusal for another moveId as "the cluster is down", and skips the checks of an old copy.
+- `ListAuditEvents` masks old details, but a reason that 0.6.0 stored may still show a JWT in revocations and incidents.
+
+## The proxy and edges
+
+- Polls that get 202 are slower: 5,000 of one job took 78 s, against 15 s at 0.6.0. Each read lists the root's open permits, which now include the polls. After 300 such polls the proxy polled that job 116 times in 20 s, against 34.
+- `checkHosts` ignores ports, and takes all settings without a file for one credential. A former host may so get the password in the URL, as the resolver.
+- A proxy of 0.6.0 takes a file with `send_to` for malformed, which matters midway through an upgrade and at a rollback.
+- A token with no `expires_in` is forgotten after an hour and 8 renewals, and no guess masks it any more.
+- `fingerprintOfClient` uses the present upstream for a former upstream's token.
+- An unmarked header that differs between nodes is now told to all, and withholds answers at each.
+- A finding at a proxy that lacks news keeps no answer, for good.
+- `adoptOffers` filters by `lacksFile` before silence, so a dead node's settings stay in force if only its credential file is on the edge's machine.
+- A proxy that is rebuilt during a call may no longer tell that call's handler of new secrets to mask.
+- With STALE_VIEW at one service, a Go client changes edges each second, so its `Once` calls to other services may meet a cut-off edge.
+- An edge's expired certificate from the cluster's CA is `unverified` too, with advice that cannot help.
+- A pause of over 5 s dismisses callers on waking, although the edge is sound.
+
+## Clients and connectors
+
+- A `pgguard` transaction that is given to another service's guard is recorded under its own DB's service. `Prune` may then delete its row while the permit is open, and a resolver would void a committed attempt.
+- `decide` in guard/httpguard/permits.go believes a resolver's `failed` about a 202 whose job cannot be followed. docs/guides/http.md says that it does not, after "a success".
+- The gateway records a 303 to a `tools/call` as `committed`, and an error with no id on a call's stream as `refused`.
+- A Python `act` that raises a `BaseException`, such as gevent's timeout, never tells the sink that it has stopped.
+- Python's and TypeScript's attempts get at most 8 s, where Go allows a bundle 20 ms more for each epoch.
+- A Go run's calls share one watch. A local activity that waits for a suspended service may keep a child's start waiting for up to 9 minutes after its root's resume.
+- An activity that a root's suspension refused goes on waiting while all its token's services are suspended, even if it calls none.
+- A worker with a refused key spawns an "asked" carrier for each question. Once the manifest is full, TOO_LARGE counts as "not revoked".
+- A Go run that cancelled by id under 0.6.0 keeps DefaultVersion, so its later cancellations and panics are unchecked.
+- Go treats every ErrVoided as a suspension, also that of a silent holder, so attempts may be unbounded.
+- If ListServiceSuspensions is slow or unavailable for one partition, it holds every wait of the worker.
+
+## The adapters
+
+- Celery: an outage or a full root inside `_pass_over_plain_task` is swallowed, so the chain's fenced part is lost with no error for the sender.
+- An OpenAI state that a process without the adapter approves and saves again should lose its field `rootfence`, and then escape a stop.
+- BullMQ: `updateData` on the job that a duplicate `add` returns stores the dropped, finished carrier's token in the real job.
+- AI SDK: a `prepareCall` that sets `prepareStep` replaces the adapter's, so there is no check before the model and no shared order in a job.
+- Parallel sub-agents of a job's agent are numbered by arrival, so a retry may swap a stopped one's carrier.
+- `Command(resume=.., update=..)` is not taken for an edit of the state, so the node's changed write gets `KEY_REUSED` (both languages).
+- A router that is itself wrapped in `fenced_node` still shares its node's keys (both languages). So do two wrapped functions that one node calls (Python).
+- A node that breaks out of its subgraph's stream leaves it `unfinished`, so a retry resumes it and may get the old answer.
+- An OpenAI job with a session that fails after its agent's turn was saved has a longer `history` in the retry, and so new keys.
+- The TypeScript guard sees no `Retry-After` in a `Headers` of another class, such as node-fetch's.
+- With two Celery applications, a chain of only plain tasks should get a carrier that nobody finishes.
