@@ -194,12 +194,18 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [After an upgrade, a descendant is rebound to a root where its ancestor is stopped](authority/descendant-is-rebound-into-upgraded-stop.md) | open |
+| [A rebound carrier's step was refused as soon as its new root was full](authority/full-new-root-refuses-step.md) | open |
 | [No certificate just after an acknowledgement](authority/no-certificate-after-acknowledgement.md) | open |
 | [A seal's certificate places a carrier on a person's word, and names no person](authority/seal-names-no-person.md) | open |
+| [A stop under a finished run was in no incident](authority/stop-under-ended-root-is-in-no-bundle.md) | open |
+| [After an upgrade, a stop spares a grandchild from the carrier's second root](authority/upgraded-stop-spares-line-of-second-root.md) | open |
 | [After a rebind back to the birth root, children were still born under the other root](authority/rebind-back-changes-nothing.md) | fixed in part |
 | [An identity's repeated CreateRoot is refused](authority/repeated-create-by-identity-is-refused.md) | fixed in part |
 | [A revoke ended a step whose parent lived on, although the new root was empty](authority/step-ends-before-parent.md) | fixed in part |
 | [An authority that was low on disk refused every stop](authority/stop-is-refused-in-an-incident.md) | fixed in part |
+| [A stop kept its finished root out of a later revoke's incident](authority/stop-keeps-root-out-of-later-incident.md) | fixed in part |
+| [A stop's incident took in the other carriers of a finished run](authority/stops-incident-takes-strangers.md) | fixed in part |
 | [After the upgrade, a stop spared a grandchild that 0.6.0 had rebound](authority/upgraded-stop-spares-moved-grandchild.md) | fixed in part |
 | [`GetActivity` showed a job as idle if it was sealed during the call](authority/activity-shows-sealed-job-idle.md) | fixed |
 | [An amended effect was offered for amending again](authority/amend-lists-amended.md) | fixed |
@@ -216,7 +222,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A rebound carrier's finish under a suspended root got OUTCOME_UNKNOWN](authority/finish-under-suspended-holder-is-unknown.md) | fixed |
 | [A bundle was called whole although it lacked a stopped carrier with an unknown outcome](authority/finished-carriers-stop-is-in-no-bundle.md) | fixed |
 | [A search for a root that had finished found none of its incidents](authority/finished-root-hides-its-incident.md) | fixed |
-| [A rebound carrier's step was refused as soon as its new root was full](authority/full-new-root-refuses-step.md) | fixed |
 | [A stop stayed half done for good, and its carrier went on committing](authority/half-done-stop-calls-live-carrier-revoked.md) | fixed |
 | [A Resume that had ended nothing got OVERRULED](authority/idle-resume-is-overruled.md) | fixed |
 | [A list of incidents since before 1970 never ended](authority/incidents-before-1970-spin.md) | fixed |
@@ -260,13 +265,13 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The stop of a finished carrier waited for a sibling's permit, and was then forced](authority/stop-of-finished-carrier-takes-siblings-fate.md) | fixed |
 | [The preview of a sealed carrier's stop called its live root revoked](authority/stop-preview-calls-live-root-revoked.md) | fixed |
 | [A child acted after its parent's stop was acknowledged](authority/stop-spares-moved-child.md) | fixed |
-| [A stop under a finished run was in no incident](authority/stop-under-ended-root-is-in-no-bundle.md) | fixed |
 | [A stop's report hid a descendant if one of the carrier's roots was revoked](authority/stop-under-revoked-root-hides-descendant.md) | fixed |
 | [A stopped or sealed carrier was told that its live root is revoked](authority/stopped-carrier-is-told-its-root-is-revoked.md) | fixed |
 | [A stopped step held up the revoke of a root that it never had](authority/stopped-step-holds-new-roots-revoke.md) | fixed |
 | [A stream gave certificates after its trust was removed](authority/stream-outlives-removed-trust.md) | fixed |
 | [A very late copy of a Suspend acted again](authority/suspend-repeats-when-very-late.md) | fixed |
 | [A stop sent the operator to a tree that lacked the descendants](authority/tree-lacks-descendants-that-stop-refers-to.md) | fixed |
+| [A rebound workflow grew so large that no root could take it](authority/workflow-outgrows-every-rebind.md) | fixed |
 | [A workload ended the operator's suspension of its own root](authority/workload-ends-operators-suspension.md) | fixed |
 
 ## edges
@@ -290,11 +295,20 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [A gateway's handshake fails while the sinks are away](mcp/handshake-needs-cluster.md) | open |
+| [A late declaration lets a failed read's helper outlast the revoke](mcp/late-declaration-frees-reads-helper.md) | open |
 | [A stdio server's list of tools once did not come](mcp/mcp-listing-hung-once.md) | open |
+| [A helper that starts after a read's error outlasts the revoke](mcp/read-answered-with-error-starts-helper.md) | open |
+| [The gateway declined a rebound carrier's question](mcp/rebound-tasks-question-is-declined.md) | open |
+| [A seal cancelled a live root's task](mcp/seal-cancels-waiting-task.md) | open |
+| [A settled spare is taken to cover a later read](mcp/settled-spare-covers-later-read.md) | open |
 | [A process was evicted between two rounds of a call](mcp/eviction-between-rounds-uses-up-key.md) | fixed in part |
+| [A failed read's helper acted after the acknowledgement](mcp/failed-read-starts-helper.md) | fixed in part |
 | [A revoke locked a rebound carrier out of a stdio server](mcp/mcp-rebound-carrier-locked-out.md) | fixed in part |
 | [Helpers that the gateway did not wait for](mcp/mcp-unseen-helpers.md) | assumed |
-| [A failed read's helper acted after the acknowledgement](mcp/failed-read-starts-helper.md) | fixed |
+| [Unanswered tasks filled a live root](mcp/abandoned-tasks-fill-root.md) | fixed |
+| [A confirmation made a tool pay after an acknowledged suspension](mcp/confirmation-passes-acknowledged-suspension.md) | fixed |
+| [A finished rebound carrier held a revoke without end](mcp/finished-rebound-carrier-holds-revoke.md) | fixed |
 | [`--finished-within` ended a running MCP task whose announcement was lost](mcp/finished-within-ends-task-with-lost-answer.md) | fixed |
 | [A gateway that was given another tool server kept the service's declarations](mcp/gateway-upstream-keeps-declarations.md) | fixed |
 | [A service stayed held after `service set` had ended](mcp/hold-outlives-its-command.md) | fixed |
@@ -350,9 +364,9 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A list of tools without a token was refused after observe mode](mcp/mcp-tools-list-refused-after-observe.md) | fixed |
 | [The helper of a task that nobody asked for acted after the acknowledgement](mcp/mcp-unasked-task-leaves-helper-uncovered.md) | fixed |
 | [Another task with the same id could settle a permit](mcp/mcp-undated-task-settled-by-another.md) | fixed |
+| [A read of a missing file held a revoke](mcp/missing-resource-holds-revoke.md) | fixed |
+| [An older call's deadline threw away a new call's confirmation](mcp/older-calls-deadline-discards-confirmation.md) | fixed |
 | [One call's end threw away another's confirmation](mcp/parallel-call-discards-confirmation.md) | fixed |
-| [The gateway declined a rebound carrier's question](mcp/rebound-tasks-question-is-declined.md) | fixed |
-| [A seal cancelled a live root's task](mcp/seal-cancels-waiting-task.md) | fixed |
 | [A stale view threw away a person's confirmation](mcp/stale-view-discards-confirmation.md) | fixed |
 | [A suspension threw away an agent's confirmation](mcp/suspension-discards-agents-confirmation.md) | fixed |
 | [A withheld task held the revoke until a person came](mcp/withheld-task-needs-person.md) | fixed |
@@ -377,6 +391,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [`revoke` said that a carrier stops only with its whole root](operating/carriers-id-is-told-to-revoke-root.md) | fixed |
 | [Four commands left something out](operating/commands-leave-things-unsaid.md) | fixed |
 | [The console lifted a newer block, or ended a newer suspension of a service, than it had shown](operating/console-ends-newer-block-or-suspension.md) | fixed |
+| [A marked copy at a stopped node's address acknowledged the original's revoke](operating/copy-at-down-nodes-address-takes-revoke.md) | fixed |
 | [A backup under test ended the original's suspension of a service](operating/copy-ends-originals-suspension.md) | fixed |
 | [Commands with a copy's cluster file acted on the original](operating/copys-commands-act-on-original.md) | fixed |
 | [dev deleted the operator's new key](operating/dev-forgets-new-operator-key.md) | fixed |
@@ -440,6 +455,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [`node set-address` left the old URLs in every `edge.json`](operating/set-address-leaves-edges-behind.md) | fixed |
 | [A silent shard turned a root's row into a comment](operating/silent-shard-turns-row-into-comment.md) | fixed |
 | [A sorted list spared a root whose id begins with #](operating/sorted-list-spares-root-with-hash.md) | fixed |
+| [A marked copy acknowledged the revoke of the original's key](operating/stale-address-reaches-copy-in-outage.md) | fixed |
 | [`safe-to-restart` said yes while a follower's disk was stalled](operating/stalled-disk-safe-to-restart.md) | fixed |
 | [With one broken link, `status` called a serving node silent](operating/status-calls-linked-node-dead.md) | fixed |
 | [Stopping a backup under test made the original refuse every API key](operating/stopped-copy-locks-original-out.md) | fixed |
@@ -662,6 +678,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 |---|---|
 | [With one node gone and a second disk lost, no command brings the group back](replication/lost-node-and-lost-disk-have-no-way-out.md) | open |
 | [One member that is low on disk stops its groups' effects](replication/one-low-disk-stops-effects.md) | open |
+| [At cluster version 6, one moved directory stops a group that has two originals](replication/one-moved-disk-stops-group-in-upgrade.md) | open |
 | [A member on a backup overwrote the newest disks, or spliced its history onto theirs](replication/backup-overwrites-newest-disks.md) | fixed in part |
 | [After a loss of power, an old `last-batch` hid the loss of two logs' ends](replication/last-batch-hides-lost-ends.md) | fixed in part |
 | [A node that crashes while another is down waits for it](replication/second-crash-waits-for-a-person.md) | fixed in part |
