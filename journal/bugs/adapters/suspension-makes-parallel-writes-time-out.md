@@ -6,7 +6,7 @@ Found by a second tester of the adapters, as a regression from the first fixes. 
 
 **Cause.** A beginning after a suspension counted as a retry, and a retry queued its writes while their timeouts ran.
 
-**Fix.** Only a failed or stalled attempt makes a retry. A true retry had the same trouble, so now only an agent that asks its model anew sends its writes in turn.
+**Fix.** Only an agent that asks its model anew sends its writes in turn. Counting only failed or stalled attempts as retries [doubled a write](rate-limited-job-doubles-agents-write.md), and was undone.
 
 **Cost.** A plain job that [reorders parallel writes](retry-shifts-keys.md) can double one again, though it then fails.
 

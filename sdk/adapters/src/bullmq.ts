@@ -36,8 +36,8 @@ export function fencedProcessor<Data, Result, Name extends string>(
     keepToken(job, rootfence);
     // Each new beginning counts towards that limit, so under it a suspended job waits in its worker.
     const limit = (Reflect.get(job, "queue")?.opts as WorkerOptions | undefined)?.maxStartedAttempts;
-    // A beginning that a suspension has ended is no attempt: it had not begun an agent.
-    const isRetry = job.attemptsMade > 0 || job.stalledCounter > 0;
+    // A rate limit or a delay makes a job begin again, though BullMQ counts no failed attempt.
+    const isRetry = job.attemptsStarted > 1;
     const attempt = { whenSuspended: limit ? "wait" : "yield", isRetry } as const;
     try {
       return await runs.runJob(rootfence, () => process(job, lock, signal), attempt);

@@ -4,7 +4,7 @@ import { AsyncLocalStorage } from "node:async_hooks";
 import { isDeepStrictEqual } from "node:util";
 import { BaseCallbackHandler } from "@langchain/core/callbacks/base";
 import { mergeConfigs, type RunnableConfig } from "@langchain/core/runnables";
-import { getConfig, type StateSnapshot } from "@langchain/langgraph";
+import { type BaseCheckpointSaver, getConfig, type StateSnapshot } from "@langchain/langgraph";
 import { ToolNode } from "@langchain/langgraph/prebuilt";
 import { Pregel } from "@langchain/langgraph/pregel";
 import { ambient, current, maxHeldBack, RootfenceError, type Work } from "rootfence";
@@ -14,6 +14,8 @@ type Compiled = typeof Pregel.prototype;
 type Options = NonNullable<Parameters<Compiled["_streamIterator"]>[1]>;
 
 const graphKey = "__rootfence_graph";
+/** What LangGraph stores for a task that has not ended. */
+const waitingChannels = /^__(error|interrupt|resume)/;
 /** By the step that a task got without a wrapper, the work that started its graph. */
 const callers = new WeakMap<Work, Work>();
 /** The call that a ToolNode is running. An agent's own metadata hides that call's id. */
@@ -54,7 +56,7 @@ export class Task {
   /** The calls that its ToolNodes were given. */
   readonly calls: unknown[] = [];
   /** By their names, the number and the input of its graphs that have not reached their end. */
-  readonly #unfinished = new Map<string, { number: number; input: unknown }>();
+  readonly #unfinished: Map<string, { number: number; input: unknown }>;
   readonly #resumable: ReadonlyMap<string, { number: number; input: unknown }>;
   /** How many graphs its attempts have started. LangGraph tells their checkpoints apart by that number. */
   readonly #started: { count: number };
@@ -71,6 +73,7 @@ export class Task {
     earlier?: Task,
   ) {
     this.#resumable = earlier ? earlier.#unfinished : new Map();
+    this.#unfinished = new Map(this.#resumable);
     this.#firsts = earlier ? earlier.#firsts : new Map();
     this.#started = earlier ? earlier.#started : { count: 0 };
     this.hasSteps = graph.isSaved;
@@ -90,9 +93,15 @@ export class Task {
     return step;
   }
 
-  /** The graphs of a tool call that middleware retries must get their first names. */
-  beginToolCall(): void {
+  /** The graphs of a tool call that middleware retries must get their first names. The middleware's go on counting. */
+  async inToolCall<T>(call: () => T | Promise<T>): Promise<T> {
+    const before = [...this.#named];
     this.#named.clear();
+    try {
+      return await call();
+    } finally {
+      for (const [place, named] of before) this.#named.set(place, named);
+    }
   }
 
   /**
@@ -293,10 +302,16 @@ export class Graph {
     while (state.parentConfig && ["update", "fork"].includes(String(state.metadata?.source))) {
       state = await this.#state(compiled, namespace, state.parentConfig.configurable?.checkpoint_id);
       // If that step was over, the tasks of a fork are other tasks.
-      if (state.tasks.every(({ result }) => result !== undefined)) return;
+      if (await this.#isOver(state)) return;
       waiting = new Map([...idsOf(state, step)].filter(([position]) => waiting.has(position)));
       for (const [position, id] of waiting) this.#firstIds.set(position, id);
     }
+  }
+
+  /** A task that has ended with no update has no result, so only its stored writes tell. */
+  async #isOver({ config, tasks }: StateSnapshot): Promise<boolean> {
+    const writes = (await (this.#saver as BaseCheckpointSaver).getTuple(config))?.pendingWrites ?? [];
+    return tasks.every(({ id }) => writes.some(([task, channel]) => task === id && !waitingChannels.test(channel)));
   }
 
   async #readFirstAttempt(compiled: Compiled, namespace: string): Promise<void> {

@@ -42,9 +42,8 @@ export function fenced<const Others extends readonly AgentMiddleware[] = []>(
       const task = runningTask();
       const step = task.newStep(task.graph.forToolCalls(agent()), id);
       step.throwIfEnded();
-      task.beginToolCall();
       try {
-        return await step.run(() => handler(request));
+        return await task.inToolCall(() => step.run(() => handler(request)));
       } catch (error) {
         step.throwIfEnded();
         if (isGraphBubbleUp(error) || request.runtime.signal?.aborted) throw error;

@@ -66,7 +66,7 @@ function gateModel<Context, Output extends AgentOutputType>(agent: SomeAgent, as
   };
   const getAllTools = asked.getAllTools.bind(asked);
   asked.getAllTools = async (...args) => {
-    const tools = await getAllTools(...args);
+    const tools = (await getAllTools(...args)).map((tool) => (Object.isFrozen(tool) ? { ...tool } : tool));
     for (const tool of tools) stepChecks(tool);
     return tools;
   };

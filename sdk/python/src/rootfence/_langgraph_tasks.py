@@ -18,6 +18,7 @@ from langchain_core.runnables import RunnableConfig
 from langchain_core.runnables.config import var_child_runnable_config
 from langchain_core.tools import BaseTool
 from langgraph._internal._config import ensure_config
+from langgraph.checkpoint.base import CheckpointTuple
 from langgraph.prebuilt import ToolNode
 from langgraph.pregel import Pregel
 from langgraph.types import StateSnapshot
@@ -32,6 +33,8 @@ _Compiled = Pregel[Any, Any, Any, Any]
 _GRAPH = "__rootfence_graph"
 _SAVER = "__pregel_checkpointer"
 _SCRATCHPAD = "__pregel_scratchpad"
+# What LangGraph stores for a task that has not ended.
+_WAITING_CHANNELS = ("__error", "__interrupt", "__resume")
 _tool_call: ContextVar[tuple["Task | None", str | None]] = ContextVar("rootfence_tool_call", default=(None, None))
 
 
@@ -52,7 +55,7 @@ class Task:
         # By their names, the numbers that its graphs had when they were first started.
         self._firsts: dict[tuple[str, ...], int] = earlier._firsts if earlier else {}
         self._named: dict[tuple[str, ...], Iterator[int]] = {}
-        self.unfinished: dict[tuple[str, ...], tuple[int, object]] = {}
+        self.unfinished: dict[tuple[str, ...], tuple[int, object]] = dict(earlier.unfinished) if earlier else {}
         """By their names, the number and the input of its graphs that have not reached their end."""
         self._resumable: dict[tuple[str, ...], tuple[int, object]] = earlier.unfinished if earlier else {}
         self._steps: dict[tuple[str, ...], Work] = {}
@@ -66,9 +69,14 @@ class Task:
         step.is_edited |= self.is_edited
         return step
 
-    def begin_tool_call(self) -> None:
-        """The graphs of a tool call that middleware retries must get their first names."""
-        self._named = {}
+    @contextmanager
+    def tool_call(self) -> Iterator[None]:
+        """The graphs of a tool call that middleware retries must get their first names. Its own go on counting."""
+        before, self._named = self._named, {}
+        try:
+            yield
+        finally:
+            self._named |= before
 
     def name_graph(self, *kind: str) -> list[str]:
         """Return the names of its next graph. Parallel tool calls race, so each numbers its own."""
@@ -108,8 +116,8 @@ class Graph:
         self.thread = settings.get("thread_id")
         self.has_turns = not parent or own is True
         """Whether a later invocation may go on with its thread, and so with its carrier."""
-        self._saver = None if own is False else settings.get(_SAVER, own)
-        self.is_saved = self._saver not in (None, True)
+        self.saver: Any = None if own is False else settings.get(_SAVER, own)
+        self.is_saved = self.saver not in (None, True)
         # A call's own `configurable` replaces its task's, and LangGraph then takes the graph for no subgraph.
         starter = parent or (None if self.is_saved else _task_of(var_child_runnable_config.get()))
         if starter and not parent:
@@ -152,7 +160,7 @@ class Graph:
         overruled = ("durability", "checkpoint_during") if self.is_saved else ()
         return {name: value for name, value in given.items() if name not in overruled}
 
-    def read(self, state: StateSnapshot) -> None:
+    def read(self, state: StateSnapshot, saved: CheckpointTuple | None) -> None:
         """Learn the ids of the graph's first attempt, or those that its waiting tasks had before the state's edits."""
         metadata = state.metadata or {}
         step = metadata.get("step", 0) + 1
@@ -161,7 +169,10 @@ class Graph:
         else:
             # An edit makes a checkpoint, in which the waiting tasks have new ids and a later step.
             step, waiting = self._edited or (step, set(_ids_of(state, step)))
-            if self._edited and all(task.result is not None for task in state.tasks):
+            # A task that has only been given a resume value has a result too, so only its stored writes tell.
+            writes = (saved.pending_writes if saved else None) or []
+            ended = {task for task, channel, _ in writes if not channel.startswith(_WAITING_CHANNELS)}
+            if self._edited and all(task.id in ended for task in state.tasks):
                 # That step was over, so the tasks of a fork or of a loop's next round are other tasks.
                 waiting = set()
             ids = {position: id for position, id in _ids_of(state, step).items() if position in waiting}
@@ -227,7 +238,7 @@ class Graph:
 
     def _at(self, namespace: str, checkpoint: str | None = None) -> RunnableConfig:
         exact = {"checkpoint_id": checkpoint} if checkpoint else {}
-        return {"configurable": {"thread_id": self.thread, "checkpoint_ns": namespace, _SAVER: self._saver, **exact}}
+        return {"configurable": {"thread_id": self.thread, "checkpoint_ns": namespace, _SAVER: self.saver, **exact}}
 
 
 def running_task() -> tuple[Work, Task]:
@@ -305,7 +316,7 @@ def _stream(self: _Compiled, input: object, config: RunnableConfig | None = None
         return
     graph = Graph(caller, self, input, config)
     while graph.unread:
-        graph.read(self.get_state(graph.unread))
+        graph.read(self.get_state(graph.unread), graph.saver.get_tuple(graph.unread))
     graph.set_resumable(True)
     try:
         yield from _plain["stream"](self, input, graph.config, **graph.options(options))
@@ -323,7 +334,7 @@ async def _astream(
     caller = entered_work()
     if graph := caller and Graph(caller, self, input, config):
         while graph.unread:
-            graph.read(await self.aget_state(graph.unread))
+            graph.read(await self.aget_state(graph.unread), await graph.saver.aget_tuple(graph.unread))
         graph.set_resumable(True)
         config, options = graph.config, graph.options(options)
     try:
