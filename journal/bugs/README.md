@@ -8,11 +8,22 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [Under createAgent's version v1, parallel sub-agents change carriers at a resumption](adapters/agent-v1-swaps-its-subgraphs-keys.md) | open |
+| [An approved AI SDK run ends with REVOKED under a live root](adapters/approvals-check-meets-sealed-agent.md) | open |
 | [A Celery chord is refused](adapters/chord-is-refused.md) | open |
+| [An edit that takes one write away makes the next one again](adapters/edit-that-drops-a-write-doubles-the-next.md) | open |
+| [One invalid tool call makes an AI SDK run's approved calls fail with KEY_REUSED](adapters/invalid-call-shifts-approvals-keys.md) | open |
+| [A retried node's agent orders twice if its input is a HumanMessage](adapters/message-object-doubles-retried-agents-write.md) | open |
+| [A stopped agent in a named delegate gets a new carrier when its node is retried](adapters/named-delegate-does-not-keep-agent-stopped.md) | open |
+| [Subgraphs in parallel named delegates repeat their writes at a retry or a resumption](adapters/parallel-delegates-double-subgraphs-writes.md) | open |
 | [A job's retry doubles a write when its agent's parallel calls come in another order](adapters/parallel-tools-double-write-in-retry.md) | open |
+| [After a retry, an approval resumes the failed attempt's subgraph](adapters/resumption-meets-failed-attempts-subgraph.md) | open |
 | [A failed write gets a new key if its delegate is tried again](adapters/retried-delegate-doubles-write.md) | open |
 | [A retry policy on an entrypoint repeats the writes of its finished tasks](adapters/retried-entrypoint-doubles-write.md) | open |
+| [A retry cannot get past a bad answer that its subgraph has saved](adapters/retried-subgraph-keeps-its-bad-answer.md) | open |
+| [A second Celery application makes a plain task look fenced, and its chain is lost](adapters/second-celery-app-breaks-chain.md) | open |
 | [A ToolNode's waiting tool repeats its write after the upgrade of the SDKs](adapters/toolnode-doubles-write-across-upgrade.md) | open |
+| [With a trimmed history, the AI SDK's second approved call fails with KEY_REUSED](adapters/trimmed-history-breaks-approval-policy.md) | open |
 | [After an edit of the state, a node's corrected write got KEY_REUSED](adapters/corrected-state-cannot-write.md) | fixed in part |
 | [Jobs that BullMQ dropped as duplicates filled their root](adapters/dropped-duplicates-fill-root.md) | fixed in part |
 | [A retried job repeated the effects of its agent or graph](adapters/retried-job-repeats-agent.md) | fixed in part |
@@ -32,12 +43,16 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A chain that a thread sent lost its fenced task](adapters/chain-from-thread-has-no-carrier.md) | fixed |
 | [A child's stop ended the run that had lent its token](adapters/childs-stop-ends-run-that-lent-its-token.md) | fixed |
 | [A live root's add hung while another root was suspended](adapters/debounced-add-waits-for-other-root.md) | fixed |
+| [In Python, an edit after an approval revives a stopped agent and repeats the node's writes](adapters/edit-after-approval-revives-stopped-agent.md) | fixed |
 | [An edit of a thread's state repeated the waiting node's writes](adapters/edited-state-doubles-write.md) | fixed |
 | [A write whose 303 led to a 404 got a new key](adapters/failed-read-after-303-doubles-write.md) | fixed |
 | [A failed upload gave its key to another upload](adapters/failed-upload-gives-key-to-next.md) | fixed |
+| [In JavaScript, a fork skips the write of a node that returns nothing](adapters/fork-skips-write-of-node-without-result.md) | fixed |
 | [A chain's later task that was given its sender's headers ran under the sender's carrier](adapters/forwarded-headers-skip-chain-task.md) | fixed |
+| [A frozen tool makes a fenced OpenAI agent throw TypeError](adapters/frozen-tool-breaks-fenced-agent.md) | fixed |
 | [A LangGraph agent that was killed and resumed repeated a write](adapters/graph-resumed-after-kill-doubles-write.md) | fixed |
 | [A guard settled a 4xx with Retry-After as refused for good](adapters/guard-makes-rate-limit-final.md) | fixed |
+| [A graph that middleware runs after a tool call gets the names of the one before it](adapters/hooks-second-graph-skips-write.md) | fixed |
 | [A run whose node waited for an approval was finished, and lost to a seal](adapters/interrupted-graph-is-finished-and-sealed.md) | fixed |
 | [A BullMQ job whose id had been used before made no effect](adapters/job-id-used-again-is-skipped.md) | fixed |
 | [A guard dropped a settlement that got UNAUTHENTICATED](adapters/key-change-drops-settlement.md) | fixed |
@@ -49,6 +64,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A run hung on a paused proxy, although it knew two healthy ones](adapters/paused-proxy-hangs-runs.md) | fixed |
 | [A Celery chain with a plain task between fenced ones stopped half way](adapters/plain-task-breaks-fenced-chain.md) | fixed |
 | [A model call that waited in LangChain's queue was sent with another root's token](adapters/queued-model-call-takes-other-roots-token.md) | fixed |
+| [A rate-limited BullMQ job is not taken for a retry, and doubles its agent's write](adapters/rate-limited-job-doubles-agents-write.md) | fixed |
 | [A fenced RealtimeAgent could not connect](adapters/realtime-agent-is-refused.md) | fixed |
 | [A rebound agent got REVOKED once its sibling had met the revoke](adapters/rebound-agent-ends-with-its-sibling.md) | fixed |
 | [A rebound agent with a checkpointer ended with its revoked run](adapters/rebound-graph-agent-ends-with-its-run.md) | fixed |
@@ -79,6 +95,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A suspended Celery task sent its chain again every 2 s](adapters/suspension-floods-plain-tasks.md) | fixed |
 | [After a suspension, a job's parallel writes went one at a time and timed out](adapters/suspension-makes-parallel-writes-time-out.md) | fixed |
 | [A suspension made a Celery task lose what it had taken from its arguments](adapters/suspension-resends-changed-arguments.md) | fixed |
+| [A node's third attempt starts its failed agent anew](adapters/third-attempt-forgets-failed-subgraph.md) | fixed |
 | [A Python write that asyncio had timed out got a new key](adapters/timed-out-async-write-doubles.md) | fixed |
 | [A graph with a ToolNode skipped a write after each resumption](adapters/toolnode-resume-skips-write.md) | fixed |
 | [The subgraphs of parallel tool calls swapped their keys in a retry](adapters/toolnodes-subgraphs-swap-keys.md) | fixed |
