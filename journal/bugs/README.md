@@ -578,6 +578,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 |---|---|
 | [Two siblings that mean two equal effects get one](proxy/equal-calls-of-siblings-are-one.md) | open |
 | [A plain 201 with a `Location` holds its revoke](proxy/location-of-no-job-holds-revoke.md) | open |
+| [An edge that started while its predecessor drained never had its lock](proxy/quick-restart-leaves-edge-no-lock.md) | open |
 | [Two siblings get one payment, and the certificate counts two](proxy/siblings-share-one-payment.md) | open |
 | [A sibling's repeat of a redirected request pays again after an upgrade from 0.5.0](proxy/upgrade-changes-redirected-upstream-key.md) | open |
 | [An attempt that a node of 0.4.0 left open holds its revoke after the upgrade](proxy/upgraded-follower-never-voids.md) | open |
@@ -645,7 +646,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [After an upgrade or a key's rotation, a poll held the revoke](proxy/poll-after-upgrade-holds-revoke.md) | fixed |
 | [A 404 ended a job that was still running](proxy/presumed-job-ends-on-404.md) | fixed |
 | [A proxy on a node with no replica of its service answered 503 for good](proxy/proxy-with-no-replica-never-serves.md) | fixed |
-| [An edge that started while its predecessor drained never had its lock](proxy/quick-restart-leaves-edge-no-lock.md) | fixed |
 | [A job that had already failed in its first answer was certified as committed](proxy/quickly-failed-job-is-certified-committed.md) | fixed |
 | [A stream that sent nothing held a revoke](proxy/quiet-subscription-holds-revoke.md) | fixed |
 | [A range came with the whole object's checksum](proxy/range-keeps-whole-checksum.md) | fixed |

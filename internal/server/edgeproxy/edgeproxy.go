@@ -70,18 +70,14 @@ func Start(ctx context.Context, c *config.Edge, connect Connect, log *slog.Logge
 		return nil, err
 	}
 	p := &Proxies{config: c, log: log, nodes: map[string]*sinkNode{}, ownNames: ownNames(c), publicHost: publicHost(c)}
-	lock, err := hosting.LockUnlessHeld(c.DataDir, log)
-	if err != nil {
-		return nil, fmt.Errorf("%w; check that this edge is not running already, or wait until it has exited, "+
-			"and give each edge its own dataDir", err)
-	}
-	p.lock, p.self = lock, &pb.EdgeHolder{Name: c.Name, Holder: rand.Text()}
+	p.lock, p.self = hosting.Lock(c.DataDir, log), &pb.EdgeHolder{Name: c.Name, Holder: rand.Text()}
 	if p.lock != nil {
 		p.self.Holder = p.lock.HolderPrefix()
 	}
 	p.services = &hosting.Set{Process: "edge " + c.Name, DataDir: c.DataDir, Cluster: p, Implement: p.implement}
 	p.window = newWindow(min(placesPerProcessor*runtime.GOMAXPROCS(0), maxPlaces))
 	p.lease.Store(&lease{})
+	var err error
 	if p.client, err = connect(ctx, c.Keys.APIKey); err != nil {
 		return nil, err
 	}

@@ -1,13 +1,14 @@
 # An edge that started while its predecessor drained never had its lock
 
-Status: fixed.
+Status: open.
 
 **Found by** a tester of the proxy. When that edge later died during a call, the declared time never ran, and the revoke stayed pending.
 
 **Cause.** The edge tried the lock once, logged a warning and served without it.
 
-**Fix.** An edge refuses to start while a live process holds its lock, as a node does. Waiting for the lock was rejected, since an edge that was started twice by mistake would then wait for ever.
+**A fix that was undone.** The edge refused to start while another process held its lock. The script then passed, but `TestTheChart` failed in a whole run of CI.
+A Pod that is deleted by force can run on and keep the lock, so its successor never started. A successor that met a draining edge also exited, where 0.6.0 had served.
 
-**Cost.** A successor can start only once its predecessor has exited, which takes up to 65 s.
+**What to try next.** The successor should serve at once, keep trying the lock, and name it only in the permits that it opens once it has the lock.
 
-**Test.** test/cases/proxy/quick-restart-leaves-edge-no-lock.py.
+**Test.** test/cases/proxy/quick-restart-leaves-edge-no-lock.py, which is expected to fail.
