@@ -216,3 +216,4 @@ One entry for each design decision: the problem, the options with their figures,
 
 - [Fixes that broke working use](fixes-that-broke-working-use.md)
 - [Leads that nobody has tried](untried-leads.md)
+- [What the fixes of 0.7.0 cost](what-the-fixes-cost.md)
