@@ -257,7 +257,8 @@ class Rig:
             # Other scripts are reading dist, so each file is replaced whole.
             os.makedirs(dist := project + "/dist", exist_ok=True)
             with tempfile.TemporaryDirectory(dir=dist) as fresh:
-                self.run([sdk + "/node_modules/.bin/tsc", "--project", project, "--outDir", fresh])
+                # The tests import their own package, which has no types before its first build. Other tests check them.
+                self.run([sdk + "/node_modules/.bin/tsc", "--project", project, "--outDir", fresh, "--noCheck"])
                 for folder, _, names in os.walk(fresh):
                     os.makedirs(target := dist + folder.removeprefix(fresh), exist_ok=True)
                     for name in names:
