@@ -147,7 +147,7 @@ type RootGrant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// It only spawns.
+	// It makes no effects. It spawns, and can finish its root.
 	Token         string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2081,7 +2081,7 @@ func (x *ListAcceptancesRequest) GetPageToken() string {
 
 type ListAcceptancesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Committed, unknown and abandoned effects, partition by partition, each in its log's order.
+	// The ledger's rows, partition by partition, each in its log's order.
 	Acceptances   []*commonv1.Receipt `protobuf:"bytes,1,rep,name=acceptances,proto3" json:"acceptances,omitempty"`
 	NextPageToken string              `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// For an epoch from before a restore: which of its rows did not reach the archive, in words.

@@ -93,7 +93,7 @@ type AuthorityClient interface {
 	// Needs the revoker role.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
 	// Revoke, which sends each epoch's state once it is acknowledged or forced, and then its final certificate. It ends
-	// as Revoke does, and also with PENDING if a certificate is not final within wait_ms. gRPC only.
+	// as Revoke does, and also with PENDING if a certificate is not final within wait_ms. gRPC or frames only.
 	RevokeAndCertify(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RevokeEvent], error)
 	// Stops a carrier and its descendants, under each root that has held it. The answer has one revocation for each:
 	// a stop, or the root's own revoke if that came first. Needs the revoker role.
@@ -127,7 +127,7 @@ type AuthorityClient interface {
 	GetCertificateRevision(ctx context.Context, in *GetCertificateRevisionRequest, opts ...grpc.CallOption) (*GetCertificateResponse, error)
 	// Returns what the newest certificate says, with each carrier spelled out. It is for display, and is not signed.
 	DescribeCertificate(ctx context.Context, in *commonv1.RootEpoch, opts ...grpc.CallOption) (*DescribeCertificateResponse, error)
-	// Sends the final certificate of each epoch once, as they become final, and then ends. gRPC only.
+	// Sends the final certificate of each epoch once, as they become final, and then ends. gRPC or frames only.
 	StreamCertificates(ctx context.Context, in *StreamCertificatesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StreamedCertificate], error)
 	// Signs the list of an incident's final certificates, for an evidence bundle.
 	SignIndex(ctx context.Context, in *SignIndexRequest, opts ...grpc.CallOption) (*SignIndexResponse, error)
@@ -640,7 +640,7 @@ type AuthorityServer interface {
 	// Needs the revoker role.
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
 	// Revoke, which sends each epoch's state once it is acknowledged or forced, and then its final certificate. It ends
-	// as Revoke does, and also with PENDING if a certificate is not final within wait_ms. gRPC only.
+	// as Revoke does, and also with PENDING if a certificate is not final within wait_ms. gRPC or frames only.
 	RevokeAndCertify(*RevokeRequest, grpc.ServerStreamingServer[RevokeEvent]) error
 	// Stops a carrier and its descendants, under each root that has held it. The answer has one revocation for each:
 	// a stop, or the root's own revoke if that came first. Needs the revoker role.
@@ -674,7 +674,7 @@ type AuthorityServer interface {
 	GetCertificateRevision(context.Context, *GetCertificateRevisionRequest) (*GetCertificateResponse, error)
 	// Returns what the newest certificate says, with each carrier spelled out. It is for display, and is not signed.
 	DescribeCertificate(context.Context, *commonv1.RootEpoch) (*DescribeCertificateResponse, error)
-	// Sends the final certificate of each epoch once, as they become final, and then ends. gRPC only.
+	// Sends the final certificate of each epoch once, as they become final, and then ends. gRPC or frames only.
 	StreamCertificates(*StreamCertificatesRequest, grpc.ServerStreamingServer[StreamedCertificate]) error
 	// Signs the list of an incident's final certificates, for an evidence bundle.
 	SignIndex(context.Context, *SignIndexRequest) (*SignIndexResponse, error)

@@ -3854,7 +3854,8 @@ type Key struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Never reused, so that the audit log stays unambiguous.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// "operator", "issuer", "issuer:KEY", "revoker", "revoker:KEY", "auditor", "attester" or "service:NAME".
+	// "operator", "issuer", "issuer:KEY", "revoker", "revoker:KEY", "auditor", "attester",
+	// "service:NAME", "edge" or "edge:NAME".
 	Roles     []string `protobuf:"bytes,2,rep,name=roles,proto3" json:"roles,omitempty"`
 	CreatedBy string   `protobuf:"bytes,3,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"`
 	CreatedMs int64    `protobuf:"varint,4,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
