@@ -112,6 +112,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [While the store fails, a repeated stop names a later root's revoke](archive/repeated-stop-names-later-roots-revoke.md) | open |
 | [With the store down, a stop with an abandoned permit stayed pending and named no wait](archive/abandoned-stop-stays-pending.md) | fixed in part |
 | [An acknowledged stop was answered as forced once its root was archived or restored](archive/acknowledged-stop-turns-forced.md) | fixed in part |
+| [A member that stayed up, and lagged, let two rolled-back members skip the check](archive/lagging-member-clears-rollback.md) | fixed in part |
 | [A restore lacked amendments from before the time that it called known](archive/restore-lacks-known-amendment.md) | fixed in part |
 | [After a restore, an `unknown` row cannot be amended](archive/restored-unknown-cannot-be-amended.md) | assumed |
 | [A rollback of every replica that no archive has seen](archive/rollback-without-a-witness.md) | assumed |
@@ -146,7 +147,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A leaked key cut roots after its own revoke had been kept](archive/key-outruns-its-kept-revoke.md) | fixed |
 | [A restore's "known until" fell far behind in rolling restarts](archive/known-until-lags.md) | fixed |
 | [Old roots left for the archive before they were indexed](archive/labels-lost-after-upgrade.md) | fixed |
-| [A member that stayed up, and lagged, let two rolled-back members skip the check](archive/lagging-member-clears-rollback.md) | fixed |
 | [After a rotation, a restore still needed the leaked signing key](archive/leaked-key-ends-restores.md) | fixed |
 | [A limited revoker needed the archive to cut live roots](archive/limited-revoker-needs-archive.md) | fixed |
 | [A limited revoker could not revoke while the store was down](archive/limited-revoker-needs-store.md) | fixed |
@@ -322,6 +322,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A process was evicted between two rounds of a call](mcp/eviction-between-rounds-uses-up-key.md) | fixed in part |
 | [A failed read's helper acted after the acknowledgement](mcp/failed-read-starts-helper.md) | fixed in part |
 | [A revoke locked a rebound carrier out of a stdio server](mcp/mcp-rebound-carrier-locked-out.md) | fixed in part |
+| [A task's id that was given out again showed a sibling's result](mcp/mcp-reused-id-gives-siblings-result.md) | fixed in part |
 | [Helpers that the gateway did not wait for](mcp/mcp-unseen-helpers.md) | assumed |
 | [Unanswered tasks filled a live root](mcp/abandoned-tasks-fill-root.md) | fixed |
 | [A confirmation made a tool pay after an acknowledged suspension](mcp/confirmation-passes-acknowledged-suspension.md) | fixed |
@@ -362,7 +363,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A plain result with a task member was taken for a task](mcp/mcp-result-with-task-field.md) | fixed |
 | [A call that met a suspension was not answered after the resume](mcp/mcp-resumed-call-hangs-at-shared-process.md) | fixed |
 | [A resumed root lost its process as soon as it started a helper](mcp/mcp-resumed-root-loses-process.md) | fixed |
-| [A task's id that was given out again showed a sibling's result](mcp/mcp-reused-id-gives-siblings-result.md) | fixed |
 | [A revoke made a task act on a sample that the gateway had made up](mcp/mcp-revoke-feeds-task-a-sample.md) | fixed |
 | [A revoke killed the task of a rebound carrier](mcp/mcp-revoke-kills-rebound-carriers-task.md) | fixed |
 | [A task that waited for a sample held its revoke](mcp/mcp-sampling-task-holds-revoke.md) | fixed |
@@ -398,6 +398,10 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A copy that no offline move has marked still passes for the original](operating/unmarked-copy-acts-on-original.md) | open |
 | [The console stopped the wrong agents, or said what was not so](operating/console-untruths.md) | fixed in part |
 | [A backup under test acknowledged the original's revoke](operating/copy-acknowledges-originals-revoke.md) | fixed in part |
+| [A node died, or froze, with the reader of its log](operating/log-reader-gone.md) | fixed in part |
+| [A refused `service add` used up the service's name](operating/refused-service-add-burns-name.md) | fixed in part |
+| [Replacing a running sink stranded its proxied calls](operating/replace-strands-proxied-calls.md) | fixed in part |
+| [A revoked API key started an epoch, and got its token](operating/revoked-key-gets-new-root.md) | fixed in part |
 | [The advice for a repeated `--claim` widened a trust](operating/advice-on-two-groups-widens-trust.md) | fixed |
 | [`permit amend --from DIR` amended the effects of carriers outside the incident](operating/amend-from-directory-takes-strangers.md) | fixed |
 | [`permit amend` ignored a second column of outcomes](operating/amend-ignores-second-outcome-column.md) | fixed |
@@ -420,7 +424,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [`incident show` exited 0 while an effect could still land](operating/incident-show-exits-0-while-pending.md) | fixed |
 | [The keeper overwrote the nodes' keys with those of an older backup](operating/keeper-overwrites-newer-keys.md) | fixed |
 | [A late attempt of SetService brought back a withdrawn scope](operating/late-service-set-widens-scope.md) | fixed |
-| [A node died, or froze, with the reader of its log](operating/log-reader-gone.md) | fixed |
 | [A node whose log was not being read froze its replicas](operating/log-reader-stalled.md) | fixed |
 | [A mistyped carrier spoiled an incident's directory for good](operating/mistyped-stop-spoils-directory.md) | fixed |
 | [Moving nodes back after `set-address --offline` stopped every service](operating/moving-back-after-offline-move.md) | fixed |
@@ -443,23 +446,21 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A marked copy acknowledged a revoke that was made with the original's cluster file](operating/originals-revoke-goes-to-marked-copy.md) | fixed |
 | [`--from DIR` left out the carriers' stops in that directory](operating/out-directory-forgets-carriers-stop.md) | fixed |
 | [Pages that disagreed with each other, or with the code](operating/pages-and-code-disagreed.md) | fixed |
+| [Pages of 0.6.0 contradicted each other or the code](operating/pages-contradicted-each-other.md) | fixed |
 | [A paused edge brought back a removed trust, a withdrawn declaration or observe mode](operating/paused-edge-undoes-later-change.md) | fixed |
 | [A name such as `db1.e30.example.com` was taken for a token](operating/plain-name-is-taken-for-token.md) | fixed |
 | [Prune could delete a row whose permit was open](operating/prune-trusts-one-nodes-map.md) | fixed |
 | [The README's go get did not give a program that builds](operating/readme-go-get.md) | fixed |
 | [`rotate reclaim` gave up a key that sinks had loaded](operating/reclaim-misses-loaded-key.md) | fixed |
-| [A refused `service add` used up the service's name](operating/refused-service-add-burns-name.md) | fixed |
 | [After a removal from elsewhere, an offline move left the cluster down](operating/removal-elsewhere-breaks-offline-move.md) | fixed |
 | [A repair left no line in the log](operating/repair-leaves-no-line.md) | fixed |
 | [A repeated filter dropped its first value](operating/repeated-flag-drops-its-first-value.md) | fixed |
 | [A repeated `service add` made another key under the same id](operating/repeated-service-add-makes-other-key.md) | fixed |
 | [A repeated `service add` made another key while the service had no leader](operating/repeated-service-add-without-leader.md) | fixed |
-| [Replacing a running sink stranded its proxied calls](operating/replace-strands-proxied-calls.md) | fixed |
 | [A node that was replaced during a move left its packs behind](operating/replaced-node-skips-move.md) | fixed |
 | [`resume` exited 0 while the root's service still refused it](operating/resume-exits-0-at-suspended-service.md) | fixed |
 | [A key was reported retired while it was still the active one](operating/retire-without-use.md) | fixed |
 | [A retired signing key stayed in the operator's directory](operating/retired-signing-key-stays-in-directory.md) | fixed |
-| [A revoked API key started an epoch, and got its token](operating/revoked-key-gets-new-root.md) | fixed |
 | [A revoked key got profiles from a node that was cut off](operating/revoked-key-profiles-cut-off-node.md) | fixed |
 | [A revoked key still got certificates on an open stream](operating/revoked-key-stream.md) | fixed |
 | [A rotation during an upgrade wrote keys that old nodes could not read](operating/rotate-in-upgrade-stops-old-nodes.md) | fixed |
@@ -493,6 +494,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 |---|---|
 | [Edges keep a peak's calls for up to a minute](overload/edge-keeps-stale-calls.md) | open |
 | [A mass revoke took sinks to five times their memory limit](overload/mass-revoke-passes-memory-limit.md) | fixed in part |
+| [Another partition's outage stalled a rebound carrier's reads for 15 s](overload/silent-partition-stalls-reads.md) | fixed in part |
 | [Abandoning a permit at an overloaded service ended authority nodes](overload/abandon-at-full-partition-kills-authority.md) | fixed |
 | [A broken gRPC message ended its stream before earlier calls were answered](overload/broken-message-drops-earlier-answers.md) | fixed |
 | [A burst of stops under one large root mostly timed out](overload/burst-of-stops-times-out.md) | fixed |
@@ -509,7 +511,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A hundred amendments made a certificate unobtainable](overload/revisions-outgrow-a-frame.md) | fixed |
 | [One root's scoped spawns stalled every other root's](overload/scoped-spawns-stall-others.md) | fixed |
 | [Revoking many holders of the same carriers stalled other roots](overload/shared-carriers-revoke-stalls-others.md) | fixed |
-| [Another partition's outage stalled a rebound carrier's reads for 15 s](overload/silent-partition-stalls-reads.md) | fixed |
 | [A large revoke gave up cuts, and waited while their roots acted](overload/waiting-revoke-leaves-roots-live.md) | fixed |
 
 ## postgres-and-river
@@ -582,7 +583,12 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Two siblings get one payment, and the certificate counts two](proxy/siblings-share-one-payment.md) | open |
 | [A sibling's repeat of a redirected request pays again after an upgrade from 0.5.0](proxy/upgrade-changes-redirected-upstream-key.md) | open |
 | [An attempt that a node of 0.4.0 left open holds its revoke after the upgrade](proxy/upgraded-follower-never-voids.md) | open |
+| [`service set --job-never` panicked an authority of 0.4.0, which could not restart](proxy/job-never-crashes-old-authority.md) | fixed in part |
+| [Allowing a header that was left out changed keys](proxy/left-out-header-allowed-pays-twice.md) | fixed in part |
+| [Following a 303 could give `KEY_REUSED`](proxy/redirect-key-reused.md) | fixed in part |
 | [A request without a token was sent after observe mode had ended](proxy/request-outwaits-observe-mode.md) | fixed in part |
+| [A retry after a followed 307 got `KEY_REUSED`](proxy/retry-after-307-gets-422.md) | fixed in part |
+| [A retry after a 307 that led to a job never got its answer](proxy/retry-after-307-to-a-job-never-replays.md) | fixed in part |
 | [An upload without a token landed after a suspension](proxy/unfenced-upload-outlasts-suspension.md) | fixed in part |
 | [Allowing a tenant's header made two tenants' payments one](proxy/allowed-tenant-header-merges-payments.md) | fixed |
 | [A second boundary took an override past the check](proxy/boundary-decoy-passes-override.md) | fixed |
@@ -615,7 +621,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Changing a header's setting changed what a key stood for](proxy/header-setting-breaks-replay.md) | fixed |
 | [A passing fault during a 307 gave a final 403](proxy/hop-without-news-is-forbidden.md) | fixed |
 | [A queued job was committed if its answer was XML, a list, or trimmed](proxy/job-in-other-format-is-committed.md) | fixed |
-| [`service set --job-never` panicked an authority of 0.4.0, which could not restart](proxy/job-never-crashes-old-authority.md) | fixed |
 | [An agent had the proxy poll a path outside its scope](proxy/job-poll-passes-the-scope.md) | fixed |
 | [A job that said "Succeeded" held its revoke, since "succeeded" was set](proxy/job-status-in-another-case.md) | fixed |
 | [A job whose status was still null or absent was `committed`](proxy/job-with-no-status-yet.md) | fixed |
@@ -624,7 +629,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [An agent's last poll of a finished job held its revoke](proxy/late-poll-holds-revoke.md) | fixed |
 | [A later `--no-effects` matched a permit's label, and not its call](proxy/later-declaration-matches-label.md) | fixed |
 | [A new `--no-effects` did not end a call that was under way](proxy/later-no-effects-ends-nothing.md) | fixed |
-| [Allowing a header that was left out changed keys](proxy/left-out-header-allowed-pays-twice.md) | fixed |
 | [The read after a long 303 got 422 at another proxy](proxy/long-303-gets-422-elsewhere.md) | fixed |
 | [An answer with a very long `Location` left its permit open](proxy/long-location-leaves-permit-open.md) | fixed |
 | [A multipart/related upload was read as JSON](proxy/multipart-related-taken-for-json.md) | fixed |
@@ -656,15 +660,12 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A rebound carrier's poll held its new root's revoke](proxy/rebound-poll-holds-revoke.md) | fixed |
 | [A 303 and then a 307 gave `KEY_REUSED`](proxy/redirect-303-then-307-gets-422.md) | fixed |
 | [A 301, a 302 or a tool's error counted as `committed`, also if nothing happened](proxy/redirect-counts-as-committed.md) | fixed |
-| [Following a 303 could give `KEY_REUSED`](proxy/redirect-key-reused.md) | fixed |
 | [A replaced sink passed requests without a token after `observe off`](proxy/removed-proxy-still-observes.md) | fixed |
 | [A repeated 307 said `not_processed` of a key that had taken effect](proxy/repeated-307-says-not-processed.md) | fixed |
 | [Withdrawing the job flags let a resolver end a running job](proxy/replaced-settings-end-running-job.md) | fixed |
 | [A node that had just started answered replays with STALE_VIEW](proxy/replay-at-a-starting-node.md) | fixed |
 | [A resolver's `committed` ended a job that was still running](proxy/resolver-202-ends-running-job.md) | fixed |
 | [An unchanged retry got 422 after two more changes of the settings](proxy/retry-422-after-settings.md) | fixed |
-| [A retry after a followed 307 got `KEY_REUSED`](proxy/retry-after-307-gets-422.md) | fixed |
-| [A retry after a 307 that led to a job never got its answer](proxy/retry-after-307-to-a-job-never-replays.md) | fixed |
 | [A retry was led to a location that had not taken its key](proxy/retry-after-changing-307-gets-422.md) | fixed |
 | [A running job was `committed` at one 400](proxy/running-job-ends-at-a-400.md) | fixed |
 | [Scopes saw another path than the API did](proxy/scope-matches-another-path.md) | fixed |
@@ -697,8 +698,20 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [One member that is low on disk stops its groups' effects](replication/one-low-disk-stops-effects.md) | open |
 | [At cluster version 6, one moved directory stops a group that has two originals](replication/one-moved-disk-stops-group-in-upgrade.md) | open |
 | [A member on a backup overwrote the newest disks, or spliced its history onto theirs](replication/backup-overwrites-newest-disks.md) | fixed in part |
+| [Snapshots filled a disk that was over half full, at every start](replication/catch-up-fills-disk.md) | fixed in part |
+| [A cleanly restarted member waits for a move's target](replication/clean-stop-during-move-waits.md) | fixed in part |
+| [Logs that had lost their end passed for whole](replication/emptied-logs-forget.md) | fixed in part |
+| [A failed checkpoint write hung the node, and SIGTERM no longer worked](replication/failed-checkpoint-hangs.md) | fixed in part |
+| [On a far link, a snapshot's chunks shrank to their least](replication/far-link-snapshots-crawl.md) | fixed in part |
+| [A witness that was vouched past kept a farewell, and let an old disk join](replication/farewell-outlives-a-vouch.md) | fixed in part |
+| [During the upgrade, another cluster's disk of 0.4.0 still joined](replication/foreign-disk-joins-in-the-upgrade.md) | fixed in part |
+| [Another cluster's log with one entry more led, if the whole group restarted in the upgrade](replication/foreign-disk-leads-after-restart.md) | fixed in part |
+| [A clean stop ends calls at other nodes as unknown](replication/handover-loses-answers.md) | fixed in part |
 | [After a loss of power, an old `last-batch` hid the loss of two logs' ends](replication/last-batch-hides-lost-ends.md) | fixed in part |
 | [A node that crashes while another is down waits for it](replication/second-crash-waits-for-a-person.md) | fixed in part |
+| [Two logs that had lost their ends followed a member that lagged](replication/short-logs-follow-lagging-member.md) | fixed in part |
+| [A node behind a slow link never caught up](replication/slow-link-snapshots.md) | fixed in part |
+| [A node needs more memory to start than to serve](replication/start-exceeds-memory-limit.md) | fixed in part |
 | [A bad sector in the log keeps a node from starting](replication/unreadable-log-stops-start.md) | fixed in part |
 | [After an accepted loss, a forgotten root could not be revoked](replication/accepted-loss-leaves-root-unrevocable.md) | fixed |
 | [After an accepted loss, two carriers had one id](replication/accepted-loss-reuses-carrier-id.md) | fixed |
@@ -709,33 +722,24 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Backups from before the upgrade were noticed, and served all the same](replication/backup-from-before-upgrade-forgets-revoke.md) | fixed |
 | [One bad bit in a last batch made a node copy everything](replication/bad-last-batch-stops-effects.md) | fixed |
 | [Two faults of a blob file ended the node with a panic](replication/blob-files-panic.md) | fixed |
-| [Snapshots filled a disk that was over half full, at every start](replication/catch-up-fills-disk.md) | fixed |
 | [After a node had caught up under a memory limit, the cluster refused all effects](replication/catch-up-holds-memory.md) | fixed |
 | [A replica never catches up if too much log passes during each snapshot](replication/catch-up-never-ends.md) | fixed |
 | [One upgraded node, and then a clean stop and start of all, needs a vouch](replication/clean-stop-after-canary-wants-vouch.md) | fixed |
-| [A cleanly restarted member waits for a move's target](replication/clean-stop-during-move-waits.md) | fixed |
 | [The control state could outgrow an entry](replication/control-state-outgrows-an-entry.md) | fixed |
 | [A corrupt block in a blob file made a node panic at every start](replication/corrupt-blob-rewrite-panics.md) | fixed |
 | [Status did not name a damaged disk, and the log named a sound one](replication/damaged-disk-not-in-status.md) | fixed |
 | [A deposed leader covered an unread segment](replication/deposed-leader-covers-unread-segment.md) | fixed |
 | [A group waited for a vouch in the upgrade, and status did not say so](replication/doubted-disk-not-in-status.md) | fixed |
-| [Logs that had lost their end passed for whole](replication/emptied-logs-forget.md) | fixed |
 | [After two authority nodes had moved, one empty disk kept the cluster down](replication/empty-disk-after-moves-stops-authority.md) | fixed |
 | [A node with an empty disk could not notice an edited upstream](replication/empty-disk-misses-edited-upstream.md) | fixed |
-| [A failed checkpoint write hung the node, and SIGTERM no longer worked](replication/failed-checkpoint-hangs.md) | fixed |
-| [On a far link, a snapshot's chunks shrank to their least](replication/far-link-snapshots-crawl.md) | fixed |
-| [A witness that was vouched past kept a farewell, and let an old disk join](replication/farewell-outlives-a-vouch.md) | fixed |
 | [An empty disk made the other members wait for a replaced node](replication/first-map-names-lost-node.md) | fixed |
-| [During the upgrade, another cluster's disk of 0.4.0 still joined](replication/foreign-disk-joins-in-the-upgrade.md) | fixed |
 | [A foreign disk of release 0.4.0 still joined an upgraded cluster](replication/foreign-disk-joins-upgraded.md) | fixed |
 | [A node on another cluster's data directory joined, led, and lost confirmed effects](replication/foreign-disk-joins.md) | fixed |
-| [Another cluster's log with one entry more led, if the whole group restarted in the upgrade](replication/foreign-disk-leads-after-restart.md) | fixed |
 | [Another cluster's disk led if all the members were upgraded at once](replication/foreign-disk-leads-when-all-are-upgraded.md) | fixed |
 | [Another cluster's log of equal length joined during the upgrade](replication/foreign-disk-of-equal-length.md) | fixed |
 | [Another cluster's disk leads if its commands are in other terms](replication/foreign-disk-of-other-terms-leads.md) | fixed |
 | [Another cluster's disk still passed by term and index alone](replication/foreign-disk-passes-by-position.md) | fixed |
 | [A killed process did not rejoin if it had once been a deposed leader](replication/former-leader-does-not-rejoin.md) | fixed |
-| [A clean stop ends calls at other nodes as unknown](replication/handover-loses-answers.md) | fixed |
 | [A small memory limit left no room for one large request](replication/large-payload-under-memory-limit.md) | fixed |
 | [A restart did not wait for a voter that was being moved away](replication/leaving-voter-is-not-awaited.md) | fixed |
 | [A node stayed low on memory after the memory was free](replication/low-memory-outlasts-its-cause.md) | fixed |
@@ -756,13 +760,10 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The results of open permits filled a disk that was at its reserve](replication/results-overrun-the-reserve.md) | fixed |
 | [The scrubber listed a store's files while Pebble took the list apart](replication/scrub-races-a-flush.md) | fixed |
 | [A shard forgot a revoke after a loss of power during a move](replication/shard-forgets-revoke-during-move.md) | fixed |
-| [Two logs that had lost their ends followed a member that lagged](replication/short-logs-follow-lagging-member.md) | fixed |
 | [Any node could read the whole audit log](replication/sink-reads-the-audit-log.md) | fixed |
 | [On slow disks, a clean stop still ended calls as unknown](replication/slow-commit-outlasts-handover.md) | fixed |
-| [A node behind a slow link never caught up](replication/slow-link-snapshots.md) | fixed |
 | [A sink with no replica refused its own disk after a swap was undone](replication/spare-refuses-own-disk-after-swap.md) | fixed |
 | [An old disk joined on a stale keepsake](replication/stale-keepsake-lets-old-disk-join.md) | fixed |
-| [A node needs more memory to start than to serve](replication/start-exceeds-memory-limit.md) | fixed |
 | [Swapped nodes passed for a repeat if the first had once been a member](replication/swapped-move-from-former-member.md) | fixed |
 | [A bad sector on one member and an empty disk on another stop the group](replication/unread-segment-and-empty-disk-wait.md) | fixed |
 | [A node deleted a segment that it could not read, before it had the entries again](replication/unread-segment-deleted-before-catching-up.md) | fixed |
@@ -906,11 +907,12 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [The hostile table failed on a crowded machine](tests/hostile-table-on-a-crowded-machine.md) | fixed in part |
 | [The simulator's audit insisted on an effect from a carrier that was sealed meanwhile](tests/audit-insists-on-sealed-carrier.md) | fixed |
 | [The test of a node that is behind failed on a crowded machine](tests/backlog-test-fails-when-a-probe-is-late.md) | fixed |
 | [The independent check called a restore's abandoned permits violations](tests/checker-blames-abandoned-rows.md) | fixed |
 | [The drill reported its own lateness as a broken promise](tests/drill-blames-late-retries.md) | fixed |
-| [The hostile table failed on a crowded machine](tests/hostile-table-on-a-crowded-machine.md) | fixed |
+| [The index called entries fixed whose own text left something open](tests/open-remainders-are-called-fixed.md) | fixed |
 | [Two tests of a refusal failed on a crowded machine](tests/refusals-in-tests-turn-unknown.md) | fixed |
 | [The simulator did not tell a replica that its node has an archive](tests/simulator-hides-archive-from-replica.md) | fixed |
 | [The upgrade test asked a new leader only once whether a permit may proceed](tests/upgrade-test-asks-new-leader-once.md) | fixed |

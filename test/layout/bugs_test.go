@@ -45,6 +45,19 @@ func readBugs(t *testing.T, area string) (bugs []bug) {
 	return bugs
 }
 
+// remainder begins a paragraph about what a fix has left.
+var remainder = regexp.MustCompile(`(?m)^\*\*(Still open|Open|Left|Not (covered|done|fixed)|What (is left|remains))\b`)
+
+func TestAnEntryThatLeavesSomethingOpenIsNotCalledFixed(t *testing.T) {
+	for _, page := range pages("journal/bugs/*/*.md") {
+		entry := string(must.Get(os.ReadFile(page)))
+		opening, left := entryOpening.FindStringSubmatch(entry), remainder.FindStringSubmatch(entry)
+		if opening != nil && opening[2] == "fixed" && left != nil {
+			t.Errorf("%s is called fixed, but a paragraph begins with %q", page, left[1])
+		}
+	}
+}
+
 func TestTheIndexOfBugsIsCurrent(t *testing.T) {
 	folder := filepath.Join(top, "journal/bugs")
 	var index strings.Builder

@@ -1,6 +1,6 @@
 # A member that stayed up, and lagged, let two rolled-back members skip the check
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** reading, while fixing [the staggered rollback](staggered-rollback.md), and shown on real processes. One machine was paused across a revoke, and the two others
 were put back from a backup. With the store down, a payment of the revoked root committed.

@@ -18,7 +18,7 @@ A location in the restore points would refuse every backup. Nodes that watched t
 
 **Cost.** After a move, each start of a node reads both places' last points, and writes the note again. During one, each node reads the arrivals and the old place every second.
 
-**Open.** Once the last node has arrived, a restore from an old place without the note is not refused, and stops no node. test/cases/operator/restore-from-former-place.py shows it.
+**Until that later fix.** Once the last node has arrived, a restore from an old place without the note is not refused, and stops no node. test/cases/operator/restore-from-former-place.py shows it.
 No fix is left. That place has the same bytes as a backup from before the move, so the restore cannot tell them apart, and must accept a backup. Nor can the nodes tell such a restore from a rehearsal on a backup, which must not stop them.
 The note follows the move's end by about a second, or up to a minute if the end was slow to come. An old place that is not mounted gets it only at a node's next start.
 A place that can never be written again is the same as a backup from before the move, and a damaged note counts as none. The restore gives the time until which it has history, and that it cannot see whether the old cluster runs.

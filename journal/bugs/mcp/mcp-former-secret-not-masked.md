@@ -11,7 +11,7 @@ Gateways with default locks and one key share a note, since a restart may take a
 
 **Cost.** One small synced write at each start. A gateway whose note cannot be read does not start.
 
-**Open.** Gateways do not talk to each other. So one with another API key or an empty disk knows no former secret, as test/cases/mcp-temporal/mcp-former-secret-after-new-key.py shows.
+**Until that later fix.** Gateways do not talk to each other. So one with another API key or an empty disk knows no former secret, as test/cases/mcp-temporal/mcp-former-secret-after-new-key.py shows.
 A note in plain text would outlast the key, but would put secrets on a disk that never had them.
 
 **Test.** `TestAGatewayMasksFormerSecrets` in test/integration/mcp.

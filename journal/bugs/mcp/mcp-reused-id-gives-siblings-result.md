@@ -1,6 +1,6 @@
 # A task's id that was given out again showed a sibling's result
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** a tester of the gateway. A stdio server gave a finished task's id to another carrier's task. The first carrier's handle then gave that result, of a tool that its scope forbids.
 

@@ -8,6 +8,6 @@ Status: fixed, by [the keys' fingerprints](../../key-fingerprints.md).
 
 **Fix.** It leaves out a retired key that the existing file lacks. [Replaced keys](unretired-key-returns-to-trust-file.md) followed.
 
-**Still open.** A file that is missing or does not parse is written in full, as test/cases/operator/broken-trust-file-regains-key.py shows. No fix was tried: each command would have to refuse such a file before it changes anything.
+**Until that later fix.** A file that is missing or does not parse is written in full, as test/cases/operator/broken-trust-file-regains-key.py shows. No fix was tried: each command would have to refuse such a file before it changes anything.
 
 **Test.** `TestADistrustedKeyStaysOutOfTheTrustFile`.

@@ -1,6 +1,6 @@
 # A node died, or froze, with the reader of its log
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** a tester who ran the product as its manual says. When the reader of a node's standard error ended, the node's next line killed it with `SIGPIPE`,
 and its calls under way waited for a person. When the reader only stalled, the node looked healthy until an election, whose line blocked its replicas for good.

@@ -6,6 +6,6 @@ Status: fixed, by [the keys' fingerprints](../../key-fingerprints.md).
 
 **Cause.** It asks no node, and a node starts with any keys.
 
-**Open.** No fix was tried, for lack of time. That for [a cluster that is down](old-directory-while-down.md) would serve.
+**Until that later fix.** No fix was tried, for lack of time. That for [a cluster that is down](old-directory-while-down.md) would serve.
 
 **Test.** test/cases/operator/old-directory-offline-address.py shows it.

@@ -6,6 +6,6 @@ Status: fixed, by [the keys' fingerprints](../../key-fingerprints.md).
 
 **Cause.** No node can be asked for its revision, and a node starts with any keys.
 
-**Open.** No fix was tried, for lack of time. The command now says that it has checked nothing. A node could note its highest revision in its data directory, and refuse a lower one.
+**Until that later fix.** No fix was tried, for lack of time. The command now says that it has checked nothing. A node could note its highest revision in its data directory, and refuse a lower one.
 
 **Test.** test/cases/operator/old-directory-while-down.py shows it.

@@ -1,6 +1,6 @@
 # A refused `service add` used up the service's name
 
-Status: fixed.
+Status: fixed in part.
 
 Found by a tester of the operator's tools. The port was taken on the second machine only. The first node stayed in the map, `status` was unhealthy,
 and the service could never be added, since its nodes' names follow from its own, and names are never used again.

@@ -1,6 +1,6 @@
 # Replacing a running sink stranded its proxied calls
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** a tester of the operator's tools. The API answered three calls with 200, and their permits stayed open for a person.
 

@@ -1,6 +1,6 @@
 # A revoked API key started an epoch, and got its token
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** a tester of the core. A `Reauthorize` waited for the archive. Meanwhile the operator revoked its key, and then that key's roots. The call then made a new epoch, whose token committed effects.
 

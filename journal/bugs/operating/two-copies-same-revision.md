@@ -6,6 +6,6 @@ Status: fixed, by [the keys' fingerprints](../../key-fingerprints.md).
 
 **Cause.** The revision is only a counter.
 
-**Open.** No fix was tried, for lack of time. Nodes would have to report a digest of their keys.
+**Until that later fix.** No fix was tried, for lack of time. Nodes would have to report a digest of their keys.
 
 **Test.** test/cases/operator/two-copies-same-revision.py shows it.

@@ -1,6 +1,6 @@
 # Another partition's outage stalled a rebound carrier's reads for 15 s
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** a tester of the clients, at a service with `--job-url`. No release had this bug.
 

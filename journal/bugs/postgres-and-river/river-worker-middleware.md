@@ -24,7 +24,7 @@ So a program with tracing middleware there must add a line. `TestMiddlewareOutsi
 In a client with two fences, the one that exempted the job took the middleware, and ran it with no permit. It now leaves it to the one that fences the job.
 And middleware that a decorator put around `riverguard.Worker` was not refused, since any handover passed for the whole. The handover must now be the worker's only middleware.
 
-**Open.** An unwrapped worker's middleware runs before each refusal: test/cases/clients/river-unwrapped-middleware-runs.py. River calls no hook or plugin with its workers at the start, or between a fetch and that middleware, that could stop a job.
+**Until that later fix.** An unwrapped worker's middleware runs before each refusal: test/cases/clients/river-unwrapped-middleware-runs.py. River calls no hook or plugin with its workers at the start, or between a fetch and that middleware, that could stop a job.
 `HookMetricEmit` comes closest: it runs after each fetch, with the client in its context. But River takes hooks only from `Config.Hooks` and `Config.Plugins`, so it misses just the programs that were not changed.
 It also returns no error, so it could only panic, or write to a private map that other queues are reading.
 The refusal now cancels a job whose carrier has ended, so after a revoke it runs once, and no longer at each of 25 attempts.

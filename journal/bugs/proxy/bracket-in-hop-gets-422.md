@@ -9,6 +9,6 @@ The same gap let a request that never ran be told `committed`, when another foll
 
 **Fix.** The proxy foresees those spellings too. A location with none of these signs costs no more notes.
 
-**What remains.** Locations that are not valid, such as with a raw space or a stray `%`, and a last `;` or `%2e%2e`. In the middle of a chain, those retries got 201 before that fix, and get 422 now. A 422 was judged better than another request's receipt.
+**Until that later fix.** Locations that are not valid, such as with a raw space or a stray `%`, and a last `;` or `%2e%2e`. In the middle of a chain, those retries got 201 before that fix, and get 422 now. A 422 was judged better than another request's receipt.
 
 **Test.** `TestALocationsSpellingsAreThoseOfCommonClients`. test/cases/proxy/oddly-spelled-hop-gets-422.py shows what remains.

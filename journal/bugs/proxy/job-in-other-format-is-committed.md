@@ -24,7 +24,7 @@ Counting only requests with a query would miss GraphQL, which chooses its fields
 
 After a 202 a resolver's `failed` still frees the key. A tester doubled an order so, with a resolver that lied. It stays, since voiding a queued job is what a resolver is for.
 
-**What remains.** `--job-never` ends no permit whose operation was shortened, since the rest of the path could have `..` in it. Later calls are judged whole. test/cases/proxy/job-never-leaves-permits-open.py shows it.
+**Until that later fix.** `--job-never` ends no permit whose operation was shortened, since the rest of the path could have `..` in it. Later calls are judged whole. test/cases/proxy/job-never-leaves-permits-open.py shows it.
 
 **Cost.** At such a service the owner must name every plain write, and not only those that answer with an id. Until then each leaves a permit open, which holds a revoke and counts towards its root's limit.
 

@@ -1,6 +1,6 @@
 # `service set --job-never` panicked an authority of 0.4.0, which could not restart
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** a tester of the clients, before and during a rolling upgrade. The command said `OUTCOME_UNKNOWN`, the control group's members of 0.4.0 panicked at every start,
 and no revoke could be made until they ran the new program.

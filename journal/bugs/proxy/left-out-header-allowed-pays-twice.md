@@ -1,6 +1,6 @@
 # Allowing a header that was left out changed keys
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** a tester of this release's fixes to the proxy.
 After `--allow-headers X-Forwarded-Proto`, a retry got 422 and a sibling paid again.

@@ -1,6 +1,6 @@
 # Following a 303 could give `KEY_REUSED`
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** a tester who used the product as its guides say. The order was made, and the client's GET of it got 422, at another node or with the query spelt otherwise.
 

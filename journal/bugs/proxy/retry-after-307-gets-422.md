@@ -1,6 +1,6 @@
 # A retry after a followed 307 got `KEY_REUSED`
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** a tester of the proxy. A client followed a 307 with its key, and the order committed. The unchanged retry got 422, and never the first answer.
 

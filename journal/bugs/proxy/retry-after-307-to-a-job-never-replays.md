@@ -1,6 +1,6 @@
 # A retry after a 307 that led to a job never got its answer
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** a tester of the proxy. A retry from the first URL got `IN_PROGRESS` for as long as the job's permit was open.
 

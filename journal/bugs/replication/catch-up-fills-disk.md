@@ -1,6 +1,6 @@
 # Snapshots filled a disk that was over half full, at every start
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** a tester of disks. A node with 850 MB of stores and 766 MiB free was away while 144 MB were written. At each start its disk went to 0 bytes.
 

@@ -8,7 +8,7 @@ Most groups had no leader until the node that stopped last was vouched for. No r
 **Cause.** The first node is proven, but it stopped first, so it lacks the next leader's first entry and cannot lead.
 It would compare nothing, so [the unproven others may not lead it](foreign-disk-leads-after-restart.md).
 
-**Open.** Each small fix would let another cluster's disk lead, or would leave some groups waiting for the same vouch. None of these was built.
+**Until that later fix.** Each small fix would let another cluster's disk lead, or would leave some groups waiting for the same vouch. None of these was built.
 
 | option | why not |
 |---|---|

@@ -1,6 +1,6 @@
 # A cleanly restarted member waits for a move's target
 
-Status: fixed.
+Status: fixed in part.
 
 Found by a tester of disks. With the target of a move down, a member that was stopped with SIGTERM did not rejoin, though all three voters were up.
 

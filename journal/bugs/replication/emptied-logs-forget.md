@@ -1,6 +1,6 @@
 # Logs that had lost their end passed for whole
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** a tester of disks, who cut every node's log files to 0 bytes. All nodes became ready, a revoked root committed, and a confirmed key ran again.
 The same tester read that any damage to a log's last batches passes for a torn write. A test with logs that are cut short confirmed that.

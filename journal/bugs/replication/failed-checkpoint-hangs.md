@@ -1,6 +1,6 @@
 # A failed checkpoint write hung the node, and SIGTERM no longer worked
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** a tester of disks, who filled a disk while a group had 2 MB to checkpoint. The node logged the failure, stayed ready, and could not be stopped.
 

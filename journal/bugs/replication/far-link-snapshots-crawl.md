@@ -1,6 +1,6 @@
 # On a far link, a snapshot's chunks shrank to their least
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** a tester of disks, in the fix for [slow links](slow-link-snapshots.md). With a round trip of 360 ms, 40 MB took 53 s, where they had taken 7.
 

@@ -1,6 +1,6 @@
 # A witness that was vouched past kept a farewell, and let an old disk join
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** reading: [the farewell's entry](../../farewell.md) named it as not covered. A script of the simulator then showed it.
 With A down, B stops cleanly and leaves its farewell with C. C is cut off, A returns, and an operator vouches for B, truthfully. A and B commit.

@@ -1,6 +1,6 @@
 # During the upgrade, another cluster's disk of 0.4.0 still joined
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** reading, and shown on real processes. One sink was upgraded, and got the volume of another cluster that had only run 0.4.0. It led, and the ledger lost confirmed rows.
 

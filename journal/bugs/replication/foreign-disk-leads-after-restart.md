@@ -1,6 +1,6 @@
 # Another cluster's log with one entry more led, if the whole group restarted in the upgrade
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** an attack on [the fix for logs of equal length](foreign-disk-of-equal-length.md). The ledger had 0 of 10 confirmed rows.
 

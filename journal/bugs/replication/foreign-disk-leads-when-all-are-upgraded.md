@@ -19,7 +19,7 @@ So the two members with their own disks elect one of them. The foreign store is 
 
 **Cost.** Up to about 500 bytes in an answer between two unproven replicas. A member that is contradicted, and has no majority, stays so until it is restarted, vouched for, or checked by a leader.
 
-**Still open.** Nothing is compared if the foreign log has no command at a position where another has one. A node's log keeps none of an idle group once other groups have written some 64 MiB, or after eight restarts.
+**Until that later fix.** Nothing is compared if the foreign log has no command at a position where another has one. A node's log keeps none of an idle group once other groups have written some 64 MiB, or after eight restarts.
 test/cases/disks/foreign-disk-leads-when-all-are-upgraded.py shows the restarts. Its form with other groups' writes showed nothing from 0.3.0, which puts those on other nodes.
 [Logs whose commands are in other terms](foreign-disk-of-other-terms-leads.md) are not compared either. Two disks of one other cluster also outvote the third.
 

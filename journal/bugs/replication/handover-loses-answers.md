@@ -1,6 +1,6 @@
 # A clean stop ends calls at other nodes as unknown
 
-Status: fixed.
+Status: fixed in part.
 
 Found by a tester of disks. In 32 clean stops on a busy machine, 22 of 55,029 calls at another node got `OUTCOME_UNKNOWN`.
 

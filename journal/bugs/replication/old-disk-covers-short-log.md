@@ -13,7 +13,7 @@ And where version 5 is known, an answer that reports an earlier one covers nothi
 
 **Cost.** About eight more bytes for each group in `last-batch`. Earlier programs pass over them.
 
-**Not covered.** No record names the last batch as committed. If only that is missing on the lagging member, and the old disk is from after the upgrade, it is lost unseen.
+**Until that later fix.** No record names the last batch as committed. If only that is missing on the lagging member, and the old disk is from after the upgrade, it is lost unseen.
 It cannot be told from a batch that was never confirmed, and no member has it undamaged. Two fixes were built. Each stopped the script's group, and neither was kept.
 
 | attempt | why it failed |

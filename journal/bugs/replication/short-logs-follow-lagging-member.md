@@ -1,6 +1,6 @@
 # Two logs that had lost their ends followed a member that lagged
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** reading, and then shown on real processes. One of three sinks was killed, ten more effects were confirmed, and the other two logs were cut before those.
 The group started, and its ledger had 5 of 15 confirmed rows.

@@ -1,6 +1,6 @@
 # A node behind a slow link never caught up
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** a tester of disks, who gave an empty node 50 Mbit/s. For 300 MB of stores it was sent 2,397 MB, and installed none of 460 snapshots.
 

@@ -1,6 +1,6 @@
 # A node needs more memory to start than to serve
 
-Status: fixed.
+Status: fixed in part.
 
 Found by a tester of disks and memory. Under a limit of 128 MiB, a node peaked at 120 MiB under load, and at 343 at its next start.
 

@@ -2,7 +2,7 @@
 
 Status: fixed. [Older data is adopted offline](../../adopt-older-data.md), so this upgrade no longer exists.
 
-**Open.** The case shows it.
+**Until that later fix.** The case shows it.
 
 **Found by** a tester of [the fix for foreign disks](foreign-disk-of-equal-length.md). A sink of 0.4.0 had a store of 594 MB and 600 MiB free. It was stopped for 40 s under a light load, and upgraded.
 It never became ready, and 0.4.0 then ran out of space on the same snapshot. `/readyz` said that it waited to hear from its peers, although they answered.

@@ -7,7 +7,7 @@ One member lagged, the other two were upgraded, and then the third was too. Ther
 
 **Cause.** An unproven replica noted once, as it joined, that a voter would compare nothing. It never asked again.
 
-**Open.** A fix was made, and undone. The replica kept polling, and led once all were unproven, none had a digest that differed, and it had the last command of the best of their logs.
+**Until that later fix.** A fix was made, and undone. The replica kept polling, and led once all were unproven, none had a digest that differed, and it had the last command of the best of their logs.
 A tester then gave two members the disks of one other cluster. They bore each other out, and the ledger had 0 of 10 confirmed rows, where the group had waited before. A stall is better than that loss.
 Requiring an overlap with every voter was not tried.
 

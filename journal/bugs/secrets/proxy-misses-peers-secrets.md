@@ -15,7 +15,7 @@ The refusal costs little, since a node that reaches no other can hardly get a pe
 
 **Cost.** The first request of a proxy with no credential waits for its peers too, up to 1 s for a silent one.
 
-**Open.** One answer is enough, or a first start with a node down would serve nothing. So two new nodes can serve while the only one that knows is down.
+**Until that later fix.** One answer is enough, or a first start with a node down would serve nothing. So two new nodes can serve while the only one that knows is down.
 A secret that no disk has cannot be known at all, as test/cases/proxy/former-secret-on-new-disks.py shows.
 Keeping secrets in the replicated settings would narrow that, but needs a new cluster version, and would put them into every archive.
 

@@ -1,6 +1,6 @@
 # The hostile table failed on a crowded machine
 
-Status: fixed.
+Status: fixed in part.
 
 Found by CI. A revoke whose agent stalls took 2.2 s, against 1.0 s for the agent that waits, and the limit is 1 s more. An earlier run, at a load of over 200, had three such cells.
 
