@@ -1,13 +1,15 @@
 // Gives each task of a graph names that survive a retry, a resumption, an edit of the state and a crash.
 // LangGraph has no hook at a graph's start, so importing this wraps that method. It acts only inside a run or a job.
 import { AsyncLocalStorage } from "node:async_hooks";
-import { isDeepStrictEqual } from "node:util";
+import { createHash } from "node:crypto";
 import { BaseCallbackHandler } from "@langchain/core/callbacks/base";
 import { mergeConfigs, type RunnableConfig } from "@langchain/core/runnables";
 import { type BaseCheckpointSaver, getConfig, type StateSnapshot } from "@langchain/langgraph";
 import { ToolNode } from "@langchain/langgraph/prebuilt";
 import { Pregel } from "@langchain/langgraph/pregel";
 import { ambient, current, maxHeldBack, RootfenceError, type Work } from "rootfence";
+import { marking, marksOf } from "./langgraph-marks.js";
+import { maxGap, type Slot, Slots, snapshot } from "./langgraph-slots.js";
 import { within } from "./within.js";
 
 type Compiled = typeof Pregel.prototype;
@@ -55,14 +57,10 @@ export class Task {
   isEdited = false;
   /** The calls that its ToolNodes were given. */
   readonly calls: unknown[] = [];
-  /** By their names, the number and the input of its graphs that have not reached their end. */
-  readonly #unfinished: Map<string, { number: number; input: unknown }>;
-  readonly #resumable: ReadonlyMap<string, { number: number; input: unknown }>;
-  /** How many graphs its attempts have started. LangGraph tells their checkpoints apart by that number. */
-  readonly #started: { count: number };
-  /** By their names, the numbers that its graphs had when they were first started. */
-  readonly #firsts: Map<string, number>;
-  readonly #named = new Map<number, number>();
+  /** What its attempts share: its subgraphs' slots, those of the task whose names it has, and LangGraph's count. */
+  readonly subgraphs: { slots: Slots; firstSlots: Slots; arrivals: number };
+  /** By scope, how many graphs this attempt has started. */
+  readonly #counts = new Map<string, number>();
   readonly #steps = new Map<string, Work>();
 
   /** The `names` are those of the tasks that have started its graph, and then its own. */
@@ -72,10 +70,7 @@ export class Task {
     readonly names: string[],
     earlier?: Task,
   ) {
-    this.#resumable = earlier ? earlier.#unfinished : new Map();
-    this.#unfinished = new Map(this.#resumable);
-    this.#firsts = earlier ? earlier.#firsts : new Map();
-    this.#started = earlier ? earlier.#started : { count: 0 };
+    this.subgraphs = earlier?.subgraphs ?? { slots: new Slots(), firstSlots: new Slots(), arrivals: 0 };
     this.hasSteps = graph.isSaved;
   }
 
@@ -90,51 +85,40 @@ export class Task {
   newStep(owner: Work, ...ids: string[]): Work {
     const step = owner.uncheckedStep(...this.names, ...ids);
     step.isEdited ||= this.isEdited;
+    step.scope = ids;
+    // A node's carriers keep their names in a new beginning, but a tool call gets another id.
+    const isNode = ids.length === 0 || ids[0] === "rootfence";
+    step.places.onUse = (what) => (what === "key" || !isNode) && this.graph.noteAction();
     return step;
   }
 
-  /** The graphs of a tool call that middleware retries must get their first names. The middleware's go on counting. */
-  async inToolCall<T>(call: () => T | Promise<T>): Promise<T> {
-    const before = [...this.#named];
-    this.#named.clear();
-    try {
-      return await call();
-    } finally {
-      for (const [place, named] of before) this.#named.set(place, named);
-    }
+  /** Returns a new step for a tool call. If middleware retries the call, its graphs are counted from the start. */
+  toolCall(agent: Work, id: string): Work {
+    for (const scope of this.#counts.keys()) if (JSON.parse(scope)[0] === id) this.#counts.delete(scope);
+    return this.newStep(this.graph.forToolCalls(agent), id);
   }
 
-  /**
-   * Parallel tool calls race, so each names its own graphs.
-   * A graph that failed in the last attempt with this input gets its number again, and so resumes.
-   */
-  startGraph(input: unknown): Start {
+  /** Hooks, delegates and parallel tool calls may race or be skipped, so each counts its own graphs. */
+  startGraph(caller: Work): Start {
     const place = this.calls.length > 1 ? this.calls.indexOf(toolCall.getStore()) : -1;
-    const named = this.#named.get(place) ?? 0;
-    this.#named.set(place, named + 1);
-    const names = numbered(place < 0 ? this.names : [...this.names, `call ${place}`], named);
-    const failed = this.#resumable.get(names.join("|"));
-    const number = failed && isDeepStrictEqual(failed.input, input) ? failed.number : this.#started.count++;
-    this.#unfinished.set(names.join("|"), { number, input });
-    const first = this.#firsts.get(names.join("|")) ?? number;
-    this.#firsts.set(names.join("|"), first);
-    const namespace = numbered([this.namespace], number).join("|");
-    return { task: this, number, names, namespace, beginsAnew: number !== first };
-  }
-
-  endGraph({ names }: Start): void {
-    this.#unfinished.delete(names.join("|"));
+    const call = place < 0 ? [] : [`call ${place}`];
+    const scope = JSON.stringify([...(caller === this.graph.caller ? [] : caller.scope), ...call]);
+    const count = this.#counts.get(scope) ?? 0;
+    this.#counts.set(scope, count + 1);
+    const owner = createHash("sha256").update(`${scope}${count}`).digest("hex").slice(0, 32);
+    return { task: this, owner, arrival: this.subgraphs.arrivals++, names: numbered([...this.names, ...call], count) };
   }
 }
 
-/** How a task has started a graph. The number and the namespace are LangGraph's, and the names are this adapter's. */
+/** How a task has started a graph. */
 interface Start {
   task: Task;
-  number: number;
-  namespace: string;
+  /** It tells the graph from the task's others, in every attempt and resumption. */
+  owner: string;
+  /** The number that LangGraph would give it. */
+  arrival: number;
+  /** Its names if it has no checkpoints. */
   names: string[];
-  /** A retry has started it anew. It may have another input, as if its state had been edited. */
-  beginsAnew: boolean;
 }
 
 /** One invocation of a graph. Its fields are private, since LangGraph's config, which holds it, may be printed. */
@@ -145,21 +129,26 @@ export class Graph {
   readonly #saver: unknown;
   readonly #hasTurns: boolean;
   /** If its tasks have new ids in each attempt, the names that stand for its namespace. */
-  readonly #prefix: string[] | undefined;
+  #prefix: string[] | undefined;
   /** Which of its caller's graphs it is, if no task or checkpoint tells. */
   readonly #ordinal: number;
   /** By position, the id of the first task that stood there. */
   readonly #firstIds = new Map<string, string>();
   readonly #tasks = new Map<string, Task>();
-  readonly #isEdited: boolean;
+  readonly #parent: Graph | undefined;
+  #slot: Slot | undefined;
+  #isEdited: boolean;
+  /** The tasks that waited in a checkpoint of 0.6.0. Without a wrapper they had their caller's keys, and keep them. */
+  readonly #oldTasks = new Set<string>();
   /** The names of the nearest task above it that has a checkpoint, which is where a retry may resume. */
   readonly #savedAt: string[] = [];
   /** The agents that have answered under the outermost graph, oldest first. */
   readonly #answered: Work[];
 
   private constructor(compiled: Compiled, { configurable = {}, signal }: RunnableConfig, start: Start | undefined) {
-    const { task: parent, names = outsideNames({ configurable }) ?? [], namespace = "" } = start ?? {};
-    this.#isEdited = Boolean(parent?.isEdited || start?.beginsAnew);
+    const { task: parent, names = outsideNames({ configurable }) ?? [] } = start ?? {};
+    this.#parent = parent?.graph;
+    this.#isEdited = Boolean(parent?.isEdited);
     if (parent) this.#savedAt = parent.graph.isSaved ? parent.names : parent.graph.#savedAt;
     this.#answered = parent ? parent.graph.#answered : [];
     const { checkpointer } = compiled;
@@ -168,7 +157,7 @@ export class Graph {
     this.#saver = checkpointer === false ? undefined : (configurable.__pregel_checkpointer ?? checkpointer);
     this.#hasTurns = !parent || checkpointer === true;
     this.#ordinal = parent || this.isSaved ? 0 : this.#caller.places.count("graph");
-    if (!this.isSaved || (!this.#hasTurns && names.join("|") !== namespace)) this.#prefix = names;
+    if (!this.isSaved) this.#prefix = names;
   }
 
   static async *stream(
@@ -178,17 +167,22 @@ export class Graph {
     begin: (options: Options) => AsyncIterable<unknown>,
   ) {
     const config = mergeConfigs(getConfig(), compiled.config, options);
-    const { checkpoint_id, checkpoint_map, __pregel_scratchpad } = config.configurable ?? {};
+    const { checkpoint_id, checkpoint_map, __pregel_scratchpad, __pregel_resuming } = config.configurable ?? {};
     const parent = taskOf(config);
-    const start = parent?.startGraph(input);
-    const { number: subgraphCounter, namespace = "" } = start ?? {};
+    const start = parent?.startGraph(enteredWork());
     const graph = new Graph(compiled, config, start);
+    const isRetried = start && graph.isSaved && (await graph.#takeSlot(start, snapshot(input), __pregel_resuming));
+    const { number: subgraphCounter = start?.arrival ?? 0, owner = "", first = 0 } = graph.#slot ?? {};
+    const namespace = parent ? numbered([parent.namespace], subgraphCounter).join("|") : "";
     // Under a task of a graph that began outside the run, the thread's state is that graph's.
     const isReadable = graph.isSaved && graph.#thread !== undefined && (parent || !__pregel_scratchpad);
     if (isReadable && graph.#prefix) await graph.#readFirstAttempt(compiled, graph.#prefix.join("|"));
     else if (isReadable) await graph.#readEdits(compiled, namespace, checkpoint_id ?? checkpoint_map?.[namespace]);
 
-    // LangGraph goes on counting in a task's retry, so a failed subgraph would miss its checkpoints.
+    const mark = graph.#hasTurns ? ["top", 0] : [owner, first];
+    const saver = graph.isSaved && {
+      __pregel_checkpointer: marking(graph.#saver as BaseCheckpointSaver, "graph", ...mark),
+    };
     const scratchpad = parent && { __pregel_scratchpad: { ...__pregel_scratchpad, subgraphCounter } };
     const parentRuns = new Map<string, string | undefined>();
     const attempts = BaseCallbackHandler.fromMethods({
@@ -203,23 +197,56 @@ export class Graph {
     const own: Options = {
       ...options,
       callbacks: mergeConfigs({ callbacks: options.callbacks }, { callbacks: [attempts] }).callbacks,
-      configurable: { ...options.configurable, ...scratchpad, [graphKey]: graph },
+      configurable: {
+        ...options.configurable,
+        ...scratchpad,
+        ...saver,
+        ...(isRetried && { __pregel_resuming: true }),
+        [graphKey]: graph,
+      },
       // A task's id comes from its checkpoint. If a crash lost that, the task would run again with other keys.
       ...(graph.isSaved && { durability: "sync", checkpointDuring: undefined }),
     };
 
     const holdsRun = isReadable && !parent;
     if (holdsRun) graph.#caller.setResumable(String(graph.#thread), true);
+    let state: Slot["state"] = "failed";
     try {
       yield* within((call) => ambient.run(() => graph.#locate(), call), begin(own));
+      state = "ended";
     } finally {
+      if (graph.#slot) graph.#slot.state = state;
       if (!parent) await graph.#finishAgents(0);
     }
-    start?.task.endGraph(start);
     if (holdsRun) {
       const { tasks } = await graph.#state(compiled, "");
       graph.#caller.setResumable(String(graph.#thread), tasks.length > 0);
     }
+  }
+
+  /** Finds the checkpoints and the names of a subgraph. It returns whether a retry resumes them. */
+  async #takeSlot({ task, owner, arrival }: Start, input: unknown, isResuming: boolean): Promise<boolean> {
+    const { slots, firstSlots } = task.subgraphs;
+    const under = (names: string[]) => async (number: number) =>
+      (await this.#saved(numbered(names, number).join("|")))?.checkpoint;
+    await slots.load(under([task.namespace]), arrival, isResuming ? maxGap : 0);
+    // A graph with turns finds those of earlier tasks by LangGraph's own number.
+    const { slot, isRetried } = slots.take(owner, arrival, this.#hasTurns ? arrival : 0, input);
+    this.#slot = slot;
+    this.#isEdited ||= slot.first !== slot.number;
+    slot.hasActed ||= this.#hasTurns;
+    if (this.#hasTurns) return isRetried;
+    if (task.names.join("|") !== task.namespace) {
+      await firstSlots.load(under(task.names), arrival, maxGap);
+      const first = firstSlots.find(owner, arrival)?.first;
+      this.#prefix = first === undefined ? [...task.names, `graph ${owner}`] : numbered(task.names, first);
+    } else if (slot.first !== slot.number) this.#prefix = numbered(task.names, slot.first);
+    return isRetried;
+  }
+
+  noteAction(): void {
+    if (this.#slot) this.#slot.hasActed = true;
+    this.#parent?.noteAction();
   }
 
   get caller(): Work {
@@ -284,12 +311,15 @@ export class Graph {
     const config = getConfig();
     const task = taskOf(config);
     if (task?.graph !== this || !task.hasSteps) return this.#caller;
+    if (this.#oldTasks.has(task.namespace.split(":").at(-1) ?? "")) return this.#caller;
     const call = config.metadata?.lc_tool_call_id;
     // A conditional edge runs in its node's task, and must not get the keys of that node's wrapper.
     const step =
       typeof call === "string"
         ? task.step(this.forToolCalls(this.#caller), call)
         : task.step(this.#caller, "rootfence", "unwrapped");
+    // A retried node may ask its model again, so a call's place stands for it, and not its id.
+    step.scope = [];
     callers.set(step, this.#caller);
     return step;
   }
@@ -298,6 +328,9 @@ export class Graph {
   async #readEdits(compiled: Compiled, namespace: string, checkpoint?: string): Promise<void> {
     let state = await this.#state(compiled, namespace, checkpoint);
     const step = Number(state.metadata?.step) + 1;
+    const saved = state.tasks.length > 0 ? await this.#saved(namespace, checkpoint) : undefined;
+    if (saved && marksOf(saved.checkpoint, "graph").length === 0)
+      for (const { id } of state.tasks) this.#oldTasks.add(id);
     let waiting = idsOf(state, step);
     while (state.parentConfig && ["update", "fork"].includes(String(state.metadata?.source))) {
       state = await this.#state(compiled, namespace, state.parentConfig.configurable?.checkpoint_id);
@@ -321,6 +354,12 @@ export class Graph {
       for (const [position, id] of idsOf(state, Number(state.metadata?.step) + 1)) this.#firstIds.set(position, id);
       checkpoint = state.parentConfig?.configurable?.checkpoint_id;
     } while (checkpoint);
+  }
+
+  async #saved(checkpoint_ns: string, checkpoint_id?: string) {
+    if (this.#thread === undefined) return undefined;
+    const configurable = { thread_id: this.#thread, checkpoint_ns, checkpoint_id };
+    return (this.#saver as BaseCheckpointSaver).getTuple({ configurable });
   }
 
   #state(compiled: Compiled, checkpoint_ns: string, checkpoint_id?: string): Promise<StateSnapshot> {

@@ -40,10 +40,10 @@ export function fenced<const Others extends readonly AgentMiddleware[] = []>(
     async wrapToolCall(request, handler) {
       const { id = "", name } = request.toolCall;
       const task = runningTask();
-      const step = task.newStep(task.graph.forToolCalls(agent()), id);
+      const step = task.toolCall(agent(), id);
       step.throwIfEnded();
       try {
-        return await task.inToolCall(() => step.run(() => handler(request)));
+        return await step.run(() => handler(request));
       } catch (error) {
         step.throwIfEnded();
         if (isGraphBubbleUp(error) || request.runtime.signal?.aborted) throw error;

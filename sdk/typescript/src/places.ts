@@ -32,6 +32,8 @@ export class Order {
 export class Places {
   readonly step: string;
   readonly shared: Order | undefined;
+  /** It is told of each key and name that is derived here, or under a carrier that was named here. */
+  onUse: ((what: "key" | "name") => void) | undefined;
   readonly #order: Order;
   readonly #counts = new Map<string, number>();
 
@@ -58,6 +60,7 @@ export class Places {
   }
 
   #nameAt(name: string, place: string | number): string {
+    this.onUse?.("name");
     return `${name.replace(/[^ -~]/g, "?").slice(0, 100)} ${digest(this.#order.id, name, place).slice(0, 12)}`;
   }
 
@@ -74,6 +77,7 @@ export class Places {
   take({ service, target, content }: Write): Promise<number> {
     const { unsettled, numbers, numbered } = this.#order;
     const what = `key ${service}`;
+    this.onUse?.("key");
     const taken = numbered.then(async () => {
       const read = unsettled.some((kept) => kept.target === target) ? await content : undefined;
       const kept = unsettled.find((kept) => kept.target === target && kept.content === read);

@@ -33,6 +33,8 @@ export class Work {
   readonly places: Places;
   /** For adapters: its input may have changed, so a write that differs from an earlier attempt's is new. */
   isEdited = false;
+  /** For adapters: the step and the delegates that lead to it from a framework's task. */
+  scope: string[] = [];
   readonly #settings: Settings;
   readonly #branch: Branch;
   #divergence: RootfenceError | undefined;
@@ -94,8 +96,11 @@ export class Work {
 
   /** Runs a part of the work under a new carrier. */
   delegate<T>(name: string, body: () => T | PromiseLike<T>, { services, allow }: Narrowing = {}): Promise<T> {
-    const branch = this.#branch.child({ services, allow, name: this.places.name(name), kind: "task" });
-    return branch.complete(() => this.#derived(branch).run(body));
+    const ordinal = this.places.ordinal(name);
+    const branch = this.#branch.child({ services, allow, name: this.places.name(name, ordinal), kind: "task" });
+    const work = this.#derived(branch);
+    work.scope = [...this.scope, `${name} ${ordinal}`];
+    return branch.complete(() => work.run(body));
   }
 
   // The rest is for adapters.
@@ -208,6 +213,8 @@ export class Work {
   #derived(branch: Branch, places?: Places): Work {
     const work = new Work(this.#settings, branch, places);
     work.isEdited = this.isEdited;
+    work.scope = this.scope;
+    work.places.onUse = this.places.onUse;
     return work;
   }
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An agent with version v1 calls two tools side by side, which each start an agent. After a resumption they start in the other order.
 
 The control keeps their order.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node gives its agent a new HumanMessage. The model fails once after the order, and the node is retried.
 
 The control gives the same message as a role and a content.

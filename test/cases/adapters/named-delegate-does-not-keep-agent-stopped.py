@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node runs two agents, each in a delegate with a name of its own, as the guide says. The second is stopped.
 The node's retry skips the first, which has answered.
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node runs eight subgraphs side by side, each in a named delegate, as the guide says. It fails once after them, and is retried.
 The spawns race, so this is done in ten runs.
 

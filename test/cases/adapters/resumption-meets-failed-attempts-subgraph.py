@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node's subgraph fails. The retry gives it another input, and it waits for an approval. The thread is then resumed.
 
 In the control the first attempt has the good input.

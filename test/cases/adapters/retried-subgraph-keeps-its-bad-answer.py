@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A subgraph asks a model in one node, and its next node raises for a bad answer. The node that invoked it is retried.
 
 In the control the first answer is good.

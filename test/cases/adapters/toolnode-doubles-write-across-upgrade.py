@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A ToolNode's tool writes and then waits for a person, on the SDKs of 0.6.0. Today's SDKs resume the thread.
 
 The control begins on today's SDKs too.

@@ -8,29 +8,34 @@ import dataclasses
 import functools
 import itertools
 from collections import deque
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Generator, Iterator, Sequence
 from contextlib import aclosing, contextmanager, suppress
 from contextvars import ContextVar
 from json import dumps
-from typing import Any
+from typing import Any, Literal
 
 from langchain_core.runnables import RunnableConfig
 from langchain_core.runnables.config import var_child_runnable_config
 from langchain_core.tools import BaseTool
 from langgraph._internal._config import ensure_config
-from langgraph.checkpoint.base import CheckpointTuple
 from langgraph.prebuilt import ToolNode
 from langgraph.pregel import Pregel
+from langgraph.pregel._loop import PregelLoop
 from langgraph.types import StateSnapshot
 
 from ._ambient import current, entered_work, locators
 from ._branch import MAX_HELD_BACK, Branch
 from ._errors import Error
+from ._langgraph_slots import MAX_GAP, Slot, Slots, mark, mark_of, snapshot
+from ._places import digest
 from ._threads import in_thread
 from ._work import Work
 
 _Compiled = Pregel[Any, Any, Any, Any]
+_Reads = Generator[tuple[Literal["state", "tuple"], RunnableConfig], Any, None]
+"""It yields what it needs from the checkpointer, so that it serves both `stream` and `astream`."""
 _GRAPH = "__rootfence_graph"
+_RESUMING = "__pregel_resuming"
 _SAVER = "__pregel_checkpointer"
 _SCRATCHPAD = "__pregel_scratchpad"
 # What LangGraph stores for a task that has not ended.
@@ -50,14 +55,13 @@ class Task:
         self.place = [str(graph.thread), *names]
         self.has_steps = graph.is_saved
         """Whether `current` gives it a step of its own, and one for each of its tool calls."""
-        self._namespace = namespace
-        self._started: Iterator[int] = earlier._started if earlier else itertools.count()
-        # By their names, the numbers that its graphs had when they were first started.
-        self._firsts: dict[tuple[str, ...], int] = earlier._firsts if earlier else {}
-        self._named: dict[tuple[str, ...], Iterator[int]] = {}
-        self.unfinished: dict[tuple[str, ...], tuple[int, object]] = dict(earlier.unfinished) if earlier else {}
-        """By their names, the number and the input of its graphs that have not reached their end."""
-        self._resumable: dict[tuple[str, ...], tuple[int, object]] = earlier.unfinished if earlier else {}
+        self.namespace = namespace
+        self.slots: Slots = earlier.slots if earlier else Slots()
+        self.first_slots: Slots = earlier.first_slots if earlier else Slots()
+        """The slots of the task whose names it has, if that is another."""
+        self.arrivals: Iterator[int] = earlier.arrivals if earlier else itertools.count()
+        """The numbers that LangGraph would give to its graphs."""
+        self._counts: dict[tuple[str, ...], Iterator[int]] = {}
         self._steps: dict[tuple[str, ...], Work] = {}
 
     def step(self, owner: Work, *ids: str) -> Work:
@@ -67,39 +71,36 @@ class Task:
     def new_step(self, owner: Work, *ids: str) -> Work:
         step = owner.step(*self.place, *ids)
         step.is_edited |= self.is_edited
+        step.scope = ids
+        # A node's carriers keep their names in a new beginning, but a tool call gets another id.
+        is_node = not ids or ids[0] == "rootfence"
+        slots = self.graph.slots
+
+        def on_use(what: str) -> None:
+            for slot in slots if what == "key" or not is_node else ():
+                slot.has_acted = True
+
+        step.places.on_use = on_use
         return step
 
-    @contextmanager
-    def tool_call(self) -> Iterator[None]:
-        """The graphs of a tool call that middleware retries must get their first names. Its own go on counting."""
-        before, self._named = self._named, {}
-        try:
-            yield
-        finally:
-            self._named |= before
+    def tool_call(self, agent: Work, id: str) -> Work:
+        """Return a new step for a tool call. If middleware retries the call, its graphs are counted from the start."""
+        for scope in list(self._counts):
+            if scope[:1] == (id,):
+                self._counts.pop(scope, None)
+        return self.new_step(self.graph.for_tool_calls(agent), id)
 
-    def name_graph(self, *kind: str) -> list[str]:
-        """Return the names of its next graph. Parallel tool calls race, so each numbers its own."""
+    def name_graph(self, caller: Work, *kind: str) -> tuple[str, list[str]]:
+        """Return what tells its next graph from its others, and that graph's names if it has no checkpoints.
+
+        Hooks, delegates and parallel tool calls may race or be skipped, so each counts its own graphs.
+        """
         task, call = _tool_call.get()
         if task is self and len(self.calls) > 1 and call in self.calls:
             kind = (*kind, f"call {self.calls.index(call)}")
-        return _numbered([*self.place[1:], *kind], next(self._named.setdefault(kind, itertools.count())))
-
-    def start_graph(self, input: object) -> tuple[int, str, list[str]]:
-        """Return the number and the namespace that LangGraph is to give the task's next graph, and its names.
-
-        A graph that failed in the last attempt with this input gets its number again, and so resumes.
-        """
-        names = self.name_graph()
-        failed = self._resumable.get(tuple(names))
-        number = failed[0] if failed and _is_same(failed[1], input) else next(self._started)
-        self.unfinished[tuple(names)] = number, input
-        self._firsts.setdefault(tuple(names), number)
-        return number, "|".join(_numbered([self._namespace], number)), names
-
-    def begins_anew(self, number: int, names: list[str]) -> bool:
-        """Such a graph may have another input, as if its state had been edited."""
-        return self._firsts.get(tuple(names), number) != number
+        scope = kind if caller is self.graph.caller else (*caller.scope, *kind)
+        count = next(self._counts.setdefault(scope, itertools.count()))
+        return digest(*scope, count), _numbered([*self.place[1:], *kind], count)
 
 
 class Graph:
@@ -108,8 +109,10 @@ class Graph:
     def __init__(self, caller: Work, compiled: _Compiled, input: object, given: RunnableConfig | None) -> None:
         config = ensure_config(compiled.config, given)
         settings, parent, own = config["configurable"], _task_of(config), compiled.checkpointer
-        number, self._namespace, names = parent.start_graph(input) if parent else (0, "", [])
-        self._parent, self._names = parent, tuple(names)
+        self._owner, names = parent.name_graph(caller) if parent else ("", [])
+        self._parent, self._arrival = parent, next(parent.arrivals) if parent else 0
+        self._input = snapshot(input) if parent else None
+        self.slot: Slot | None = None
         # The agents that have answered under the outermost graph, oldest first.
         self._answered: deque[Branch] = parent.graph._answered if parent else deque()
         self.caller = caller
@@ -121,67 +124,111 @@ class Graph:
         # A call's own `configurable` replaces its task's, and LangGraph then takes the graph for no subgraph.
         starter = parent or (None if self.is_saved else _task_of(var_child_runnable_config.get()))
         if starter and not parent:
-            names = starter.name_graph("detached")
+            names = starter.name_graph(caller, "detached")[1]
         elif not starter:
             names = _outside_place()[1:]
-        self._is_edited = bool(starter and (starter.is_edited or starter.begins_anew(number, names)))
+        self._is_edited = bool(starter and starter.is_edited)
+        self.slots: list[Slot] = [*starter.graph.slots] if starter else []
+        """Those of the graphs above it, and then its own."""
         # The place of the nearest task above it that has a checkpoint, which is where a retry may resume.
         self._saved_at: list[str] = []
         if starter:
             self._saved_at = starter.place if starter.graph.is_saved else starter.graph._saved_at
-        is_anew = not self.is_saved or (not self.has_turns and "|".join(names) != self._namespace)
         # If its tasks have new ids in each attempt, the names that stand for its namespace.
-        self._prefix = names if is_anew else None
+        self._prefix = None if self.is_saved else names
         # Which of its caller's graphs it is, if no task or checkpoint tells.
         self._ordinal = 0 if starter or self.is_saved else caller.places.count("graph")
         # By position, the id of the first task that stood there.
         self._first_ids: dict[str, str] = {}
         self._tasks: dict[tuple[str, int], Task] = {}
         self._latest: dict[str, Task] = {}
+        self.old_tasks: set[str] = set()
+        """Those that waited in a checkpoint of 0.6.0. Without a wrapper they had their caller's keys, and keep them."""
 
         # Under a task of a graph that began outside the run, the thread's state is that graph's.
-        is_readable = self.is_saved and self.thread is not None and bool(parent or _SCRATCHPAD not in settings)
-        checkpoint = settings.get("checkpoint_id") or settings.get("checkpoint_map", {}).get(self._namespace)
-        latest = self._at("|".join(names)) if is_anew else self._at(self._namespace, checkpoint)
-        self.unread = latest if is_readable else None
-        """The next state to give to `read`, before the graph begins."""
-        self._edited: tuple[int, set[str]] | None = None
-        self.end = self._at("") if is_readable and not parent else None
+        self._is_readable = self.is_saved and self.thread is not None and bool(parent or _SCRATCHPAD not in settings)
+        self.end = self._at("") if self._is_readable and not parent else None
         """The state that says, after the invocation, whether the thread can go on."""
 
         # A task's id comes from its checkpoint. If a crash lost that, the task would run again with other keys.
         settings = settings | {_GRAPH: self, "__pregel_durability": "sync" if self.is_saved else "async"}
         if parent:
-            # LangGraph goes on counting in a task's retry, so a failed subgraph would miss its checkpoints.
-            settings[_SCRATCHPAD] = dataclasses.replace(settings[_SCRATCHPAD], subgraph_counter=lambda: number)
+            settings[_SCRATCHPAD] = dataclasses.replace(settings[_SCRATCHPAD], subgraph_counter=self._number)
         self.config: RunnableConfig = {**(given or {}), "configurable": settings}
 
     def options(self, given: dict[str, Any]) -> dict[str, Any]:
         overruled = ("durability", "checkpoint_during") if self.is_saved else ()
         return {name: value for name, value in given.items() if name not in overruled}
 
-    def read(self, state: StateSnapshot, saved: CheckpointTuple | None) -> None:
-        """Learn the ids of the graph's first attempt, or those that its waiting tasks had before the state's edits."""
-        metadata = state.metadata or {}
-        step = metadata.get("step", 0) + 1
-        if self._prefix is not None:
-            self._first_ids |= _ids_of(state, step)
+    def prepare(self) -> _Reads:
+        """Find the graph's checkpoints and names, before it begins."""
+        settings, namespace = self.config["configurable"], ""
+        if not self._is_readable:
+            return
+        if self._parent:
+            yield from self._take_slot(self._parent, settings)
+            namespace = "|".join(_numbered([self._parent.namespace], self._number()))
+        if self._prefix is None:
+            checkpoint = settings.get("checkpoint_id") or settings.get("checkpoint_map", {}).get(namespace)
+            yield from self._read_edits(self._at(namespace, checkpoint))
         else:
-            # An edit makes a checkpoint, in which the waiting tasks have new ids and a later step.
-            step, waiting = self._edited or (step, set(_ids_of(state, step)))
+            yield from self._read_first_attempt(self._at("|".join(self._prefix)))
+
+    def _number(self) -> int:
+        return self.slot.number if self.slot else self._arrival
+
+    def _take_slot(self, task: Task, settings: dict[str, Any]) -> _Reads:
+        yield from self._load(task.slots, [task.namespace], MAX_GAP if settings.get(_RESUMING) else 0)
+        # A graph with turns finds those of earlier tasks by LangGraph's own number.
+        lowest = self._arrival if self.has_turns else 0
+        slot, is_retried = task.slots.take(self._owner, self._arrival, lowest, self._input)
+        if is_retried:
+            settings[_RESUMING] = True
+        self.slot = slot
+        self.slots.append(slot)
+        self._is_edited |= slot.first != slot.number
+        names = task.place[1:]
+        if self.has_turns:
+            slot.has_acted = True
+        elif "|".join(names) != task.namespace:
+            yield from self._load(task.first_slots, names, MAX_GAP)
+            first = task.first_slots.find(self._owner, self._arrival)
+            self._prefix = _numbered(names, first.first) if first else [*names, f"graph {self._owner}"]
+        elif slot.first != slot.number:
+            self._prefix = _numbered(names, slot.first)
+
+    def _load(self, slots: Slots, names: list[str], gap: int) -> _Reads:
+        for number in slots.unread(self._arrival, gap):
+            if saved := (yield "tuple", self._at("|".join(_numbered(names, number)))):
+                slots.load(number, saved.checkpoint)
+
+    def _read_edits(self, latest: RunnableConfig) -> _Reads:
+        """An edit makes a checkpoint, in which the waiting tasks have new ids and a later step."""
+        state = yield "state", latest
+        if state.tasks and (saved := (yield "tuple", latest)) and not mark_of(saved.checkpoint):
+            self.old_tasks = {task.id for task in state.tasks}
+        step = (state.metadata or {}).get("step", 0) + 1
+        waiting = _ids_of(state, step)
+        while (earlier := self._before(state)) and (state.metadata or {}).get("source") in ("update", "fork"):
+            state, saved = (yield "state", earlier), (yield "tuple", earlier)
             # A task that has only been given a resume value has a result too, so only its stored writes tell.
             writes = (saved.pending_writes if saved else None) or []
             ended = {task for task, channel, _ in writes if not channel.startswith(_WAITING_CHANNELS)}
-            if self._edited and all(task.id in ended for task in state.tasks):
+            if all(task.id in ended for task in state.tasks):
                 # That step was over, so the tasks of a fork or of a loop's next round are other tasks.
-                waiting = set()
-            ids = {position: id for position, id in _ids_of(state, step).items() if position in waiting}
-            self._first_ids |= ids
-            self._edited = step, set(ids)
-        self.unread = None
-        if state.parent_config and (self._prefix is not None or metadata.get("source") in ("update", "fork")):
-            earlier = state.parent_config["configurable"]
-            self.unread = self._at(earlier["checkpoint_ns"], earlier["checkpoint_id"])
+                return
+            waiting = {position: id for position, id in _ids_of(state, step).items() if position in waiting}
+            self._first_ids |= waiting
+
+    def _read_first_attempt(self, latest: RunnableConfig | None) -> _Reads:
+        while latest:
+            state = yield "state", latest
+            self._first_ids |= _ids_of(state, (state.metadata or {}).get("step", 0) + 1)
+            latest = self._before(state)
+
+    def _before(self, state: StateSnapshot) -> RunnableConfig | None:
+        earlier = state.parent_config["configurable"] if state.parent_config else None
+        return self._at(earlier["checkpoint_ns"], earlier["checkpoint_id"]) if earlier else None
 
     def finish_later(self, agent: Branch) -> None:
         """A task's retry starts the agent again with this carrier, so no seal may take it yet."""
@@ -191,8 +238,8 @@ class Graph:
     def close(self, *, has_failed: bool) -> None:
         if not self._parent:
             self._finish_agents(0)
-        elif not has_failed:
-            self._parent.unfinished.pop(self._names, None)
+        elif self.slot:
+            self.slot.state = "failed" if has_failed else "ended"
 
     def _finish_agents(self, leave: int) -> None:
         while len(self._answered) > leave:
@@ -238,7 +285,8 @@ class Graph:
 
     def _at(self, namespace: str, checkpoint: str | None = None) -> RunnableConfig:
         exact = {"checkpoint_id": checkpoint} if checkpoint else {}
-        return {"configurable": {"thread_id": self.thread, "checkpoint_ns": namespace, _SAVER: self.saver, **exact}}
+        thread = str(self.thread)
+        return {"configurable": {"thread_id": thread, "checkpoint_ns": namespace, _SAVER: self.saver, **exact}}
 
 
 def running_task() -> tuple[Work, Task]:
@@ -275,18 +323,17 @@ def _locate(work: Work) -> Work:
     task = _task_of(var_child_runnable_config.get())
     if not task or not task.has_steps or task.graph.caller is not work:
         return work
+    if task.namespace.rpartition(":")[2] in task.graph.old_tasks:
+        return work
     callers_task, call = _tool_call.get()
     if callers_task is not task or call is None:
         # A conditional edge runs in its node's task, and must not get the keys of that node's wrapper.
-        return task.step(work, "rootfence", "unwrapped")
-    return task.step(task.graph.for_tool_calls(work), call)
-
-
-def _is_same(one: object, other: object) -> bool:
-    """Some values, such as arrays, raise when they are compared."""
-    with suppress(Exception):
-        return one is other or bool(one == other)
-    return False
+        step = task.step(work, "rootfence", "unwrapped")
+    else:
+        step = task.step(task.graph.for_tool_calls(work), call)
+    # A retried node may ask its model again, so a call's place stands for it, and not its id.
+    step.scope = ()
+    return step
 
 
 def _numbered(names: list[str], number: int) -> list[str]:
@@ -304,6 +351,7 @@ def _position(step: int, node: str, path: Sequence[object]) -> str:
 _plain: dict[str, Any] = {
     "stream": Pregel.stream,
     "astream": Pregel.astream,
+    "_first": PregelLoop._first,
     "run": BaseTool.run,
     "arun": BaseTool.arun,
     "_parse_input": ToolNode._parse_input,
@@ -315,8 +363,11 @@ def _stream(self: _Compiled, input: object, config: RunnableConfig | None = None
         yield from _plain["stream"](self, input, config, **options)
         return
     graph = Graph(caller, self, input, config)
-    while graph.unread:
-        graph.read(self.get_state(graph.unread), graph.saver.get_tuple(graph.unread))
+    reads = graph.prepare()
+    with suppress(StopIteration):
+        what, at = next(reads)
+        while True:
+            what, at = reads.send(self.get_state(at) if what == "state" else graph.saver.get_tuple(at))
     graph.set_resumable(True)
     try:
         yield from _plain["stream"](self, input, graph.config, **graph.options(options))
@@ -333,8 +384,11 @@ async def _astream(
 ) -> AsyncIterator[object]:
     caller = entered_work()
     if graph := caller and Graph(caller, self, input, config):
-        while graph.unread:
-            graph.read(await self.aget_state(graph.unread), await graph.saver.aget_tuple(graph.unread))
+        reads = graph.prepare()
+        with suppress(StopIteration):
+            what, at = next(reads)
+            while True:
+                what, at = reads.send(await (self.aget_state(at) if what == "state" else graph.saver.aget_tuple(at)))
         graph.set_resumable(True)
         config, options = graph.config, graph.options(options)
     try:
@@ -349,6 +403,12 @@ async def _astream(
         await in_thread(functools.partial(graph.close, has_failed=False))
     if graph and graph.end:
         graph.set_resumable(bool((await self.aget_state(graph.end)).tasks))
+
+
+def _first(self: PregelLoop, **options: Any) -> Any:
+    if graph := self.config.get("configurable", {}).get(_GRAPH):
+        mark(self.checkpoint, graph.slot)
+    return _plain["_first"](self, **options)
 
 
 @contextmanager
@@ -382,6 +442,7 @@ locators.append(_locate)
 for _owner, _name, _wrapper in (
     (Pregel, "stream", _stream),
     (Pregel, "astream", _astream),
+    (PregelLoop, "_first", _first),
     (BaseTool, "run", _run),
     (BaseTool, "arun", _arun),
     (ToolNode, "_parse_input", _parse_input),

@@ -7,8 +7,10 @@ import hashlib
 import re
 import threading
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from json import dumps
+from typing import Literal
 
 
 @dataclass
@@ -32,6 +34,8 @@ class Places:
     def __init__(self, step: str = "", shared: Order | None = None) -> None:
         self.step = step
         self.shared = shared
+        self.on_use: Callable[[Literal["key", "name"]], None] = lambda _: None
+        """It is told of each key and name that is derived here, or under a carrier that was named here."""
         self._order = shared or Order(step)
         self._counts: Counter[str] = Counter()
 
@@ -39,9 +43,14 @@ class Places:
         with self._order.lock:
             return _next(self._counts, what)
 
-    def name(self, name: str, which: str | None) -> str:
+    def ordinal(self, name: str) -> int:
+        """Return which carrier of this name is the next."""
+        return self.count(f"name {name}")
+
+    def name(self, name: str, which: str | int | None) -> str:
+        self.on_use("name")
         what = f"name {name}"
-        place = self.count(what) if which is None else which
+        place = self.ordinal(name) if which is None else which
         if self.shared:
             with self._order.lock:
                 place = self._shared_number(what, place)
@@ -49,6 +58,7 @@ class Places:
 
     def take(self, service: str, request: str) -> int:
         """Return the number of a write."""
+        self.on_use("key")
         what = f"key {service}"
         with self._order.lock:
             if not (kept := self._order.unsettled.get(request)):

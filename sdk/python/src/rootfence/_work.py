@@ -45,6 +45,8 @@ class Work:
         """For adapters."""
         self.is_edited = False
         """For adapters: its input may have changed, so a write that differs from an earlier attempt's is new."""
+        self.scope: tuple[str, ...] = ()
+        """For adapters: the step and the delegates that lead to it from a framework's task."""
         self._proxies = proxies
         self._diverged = False
 
@@ -74,7 +76,10 @@ class Work:
         self, name: str, *, services: Sequence[str] | None = None, allow: Sequence[str] | None = None
     ) -> "Whole":
         """Run the block of a `with` or `async with` under a new carrier. By default it has its parent's rights."""
-        return Whole(self.child(self.places.name(name, None), services, allow))
+        ordinal = self.places.ordinal(name)
+        work = self.child(self.places.name(name, ordinal), services, allow)
+        work.scope = (*self.scope, f"{name} {ordinal}")
+        return Whole(work)
 
     # The rest is for adapters.
 
@@ -129,7 +134,7 @@ class Work:
 
     def _derived(self, branch: Branch, places: Places | None = None) -> "Work":
         work = Work(self._proxies, branch, places)
-        work.is_edited = self.is_edited
+        work.is_edited, work.scope, work.places.on_use = self.is_edited, self.scope, self.places.on_use
         return work
 
     def _request(self, service: str, method: str, path: str, options: RequestOptions) -> _Call[Response]:

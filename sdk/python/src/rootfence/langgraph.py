@@ -137,7 +137,7 @@ class _Calls(_Middleware):
     def wrap_tool_call(
         self, request: ToolCallRequest, handler: Callable[[ToolCallRequest], _ToolResult]
     ) -> _ToolResult:
-        with running_task()[1].tool_call(), self._tool_step(request).entered():
+        with self._tool_step(request).entered():
             try:
                 return handler(request)
             except Error as error:
@@ -146,7 +146,7 @@ class _Calls(_Middleware):
     async def awrap_tool_call(
         self, request: ToolCallRequest, handler: Callable[[ToolCallRequest], Awaitable[_ToolResult]]
     ) -> _ToolResult:
-        with running_task()[1].tool_call(), self._tool_step(request).entered():
+        with self._tool_step(request).entered():
             try:
                 return await handler(request)
             except Error as error:
@@ -157,7 +157,7 @@ class _Calls(_Middleware):
 
     def _tool_step(self, request: ToolCallRequest) -> Work:
         _, task = running_task()
-        return task.new_step(task.graph.for_tool_calls(_agent(self._name)), request.tool_call["id"] or "")
+        return task.tool_call(_agent(self._name), request.tool_call["id"] or "")
 
 
 def _report_stop(request: ToolCallRequest, error: Error) -> ToolMessage:

@@ -1,0 +1,80 @@
+// Says which checkpoints belong to which of a task's subgraphs.
+// LangGraph numbers subgraphs as they arrive, and a retry or a resumption may skip or reorder them. So each number is
+// a slot with an owner, which its checkpoints record. An owner's first slot gives it its names for good.
+import { isDeepStrictEqual } from "node:util";
+import { BaseMessage } from "@langchain/core/messages";
+import type { Checkpoint } from "@langchain/langgraph";
+import { marksOf } from "./langgraph-marks.js";
+
+/** A graph that died before its first checkpoint leaves an empty slot, so a resumption looks past this many. */
+export const maxGap = 4;
+
+export interface Slot {
+  readonly number: number;
+  /** The checkpoints of 0.6.0 name none. */
+  owner: string | undefined;
+  first: number;
+  /** It is "stored" until this invocation of the parent graph starts it. */
+  state: "stored" | "running" | "failed" | "ended";
+  input?: unknown;
+  /** Whether it may have used keys or names that a new beginning would not get again. */
+  hasActed: boolean;
+}
+
+export class Slots {
+  readonly #slots = new Map<number, Slot>();
+
+  /** Reads the stored slots, up to the number `through` and then until more than `gap` are empty. */
+  async load(read: (number: number) => Promise<Checkpoint | undefined>, through: number, gap: number): Promise<void> {
+    for (let number = 0, last = through + gap; number <= last; number++) {
+      const saved = this.#slots.has(number) ? undefined : await read(number);
+      if (saved && !this.#slots.has(number)) {
+        const [owner, first = number] = marksOf(saved, "graph")[0] ?? [];
+        this.#slots.set(number, { number, owner, first: Number(first), state: "stored", hasActed: true });
+      }
+      if (this.#slots.has(number)) last = Math.max(last, number + 1 + gap);
+    }
+  }
+
+  /** Returns the owner's latest slot. Those without an owner go by the order of arrival. */
+  find(owner: string, arrival: number): Slot | undefined {
+    return this.#latest((slot) => slot.owner === owner) ?? this.#adopt(owner, arrival);
+  }
+
+  /** Returns the slot in which the owner goes on, or else a new one, whose number is at least `lowest`. */
+  take(owner: string, arrival: number, lowest: number, input: unknown): { slot: Slot; isRetried: boolean } {
+    const last = this.find(owner, arrival);
+    const isRetried = last !== undefined && mustResume(last, input);
+    let slot = isRetried || last?.state === "stored" ? last : this.#adopt(owner, arrival);
+    if (!slot) {
+      let number = Math.max(lowest, last?.number ?? 0);
+      while (this.#slots.has(number)) number++;
+      slot = { number, owner, first: last?.first ?? number, state: "running", hasActed: false };
+      this.#slots.set(number, slot);
+    }
+    return { slot: Object.assign(slot, { state: "running", input }), isRetried };
+  }
+
+  #adopt(owner: string, arrival: number): Slot | undefined {
+    const slot = this.#latest((slot) => slot.owner === undefined && slot.number <= arrival);
+    return slot && Object.assign(slot, { owner });
+  }
+
+  #latest(matches: (slot: Slot) => boolean): Slot | undefined {
+    return [...this.#slots.values()].filter(matches).sort((one, other) => other.number - one.number)[0];
+  }
+}
+
+/** LangGraph begins a retry's subgraph anew, which is safe only if that can repeat nothing. */
+function mustResume({ state, hasActed, input }: Slot, given: unknown): boolean {
+  return (state === "running" || (state === "failed" && hasActed)) && isDeepStrictEqual(input, given);
+}
+
+/** Returns a copy to compare. LangGraph gives an input's messages random ids, in place. */
+export function snapshot(input: unknown, depth = 4): unknown {
+  if (depth === 0 || typeof input !== "object" || input === null) return input;
+  if (BaseMessage.isInstance(input)) return { ...input, id: undefined, lc_kwargs: undefined };
+  if (Array.isArray(input)) return input.map((part) => snapshot(part, depth - 1));
+  if (Object.getPrototypeOf(input) !== Object.prototype) return input;
+  return Object.fromEntries(Object.entries(input).map(([name, part]) => [name, snapshot(part, depth - 1)]));
+}
