@@ -17,4 +17,4 @@ New testers then read each group of fixes and ran the same programs on 0.6.0 too
 Nearly every regression came from reading a change and then running one small program on both releases. Loads with random faults found almost none.
 
 **What did not.** The second set of fixes to the adapters left eight more regressions: each rule that numbers a graph or a hook by its place met another shape of program.
-That mechanism is past its third fix, and needs one design in place of more rules. A tester proposed numbering a graph by the work that calls it, which nobody has tried.
+That mechanism was past its third fix, so [one design](slots-for-subgraphs.md) has replaced those rules.

@@ -25,8 +25,7 @@ No single fact survives everything. The rule is now that **a task is named after
 - With a checkpointer, the name is the task's id, as before. The graph runs with the durability `sync`, so the id survives a crash.
 - After an edit, the adapter reads back through the edits' checkpoints, and takes the id that the waiting task had before them, unless that step was over.
 - A subgraph that begins anew under such a task takes the ids of its first attempt, by step and path. Where that attempt has none, the position is the name.
-- A retried node's subgraphs get their first names. One that failed, and has the same input, also finds its checkpoints and resumes.
-- Each of a `ToolNode`'s parallel calls numbers its own subgraphs.
+- Each hook, tool call and delegate counts its own subgraphs, which find their names and checkpoints through [slots](slots-for-subgraphs.md).
 - Without a checkpointer, the name is the position, with the number of the invocation within its caller.
 
 All of this needs a hook at a graph's start, and LangGraph has none. A callback handler cannot change the durability, and a node's wrapper never sees `interrupt_before` or a `ToolNode`.

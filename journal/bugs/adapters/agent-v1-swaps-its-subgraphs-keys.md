@@ -1,8 +1,8 @@
 # Under createAgent's version v1, parallel sub-agents change carriers at a resumption
 
-Status: open.
+Status: fixed.
 
-**Found by** a tester of the fixes to the adapters. No fix has been tried.
+**Found by** a tester of the fixes to the adapters.
 
 **Kind.** Double write, with no fault.
 
@@ -16,4 +16,8 @@ Status: open.
 
 **Cause.** 8cbbb217 patches `runTool` only on LangGraph's ToolNode. `langchain` has its own, so `Task.calls` stays empty and graphs are numbered by arrival.
 
-**Test.** test/cases/adapters/agent-v1-swaps-its-subgraphs-keys.py, which is expected to fail.
+**Fix.** Each of an agent's tool calls counts its own graphs. See the account of the [slots](../../slots-for-subgraphs.md).
+
+**Cost.** That account lists it.
+
+**Test.** `test/cases/adapters/agent-v1-swaps-its-subgraphs-keys.py`.

@@ -1,8 +1,8 @@
 # An approved AI SDK run ends with REVOKED under a live root
 
-Status: open.
+Status: fixed.
 
-**Found by** a tester of the fixes to the adapters. No fix has been tried. The change that caused it stays, since this failure is loud and [the bug that it fixed](approval-hook-writes-twice.md) doubled a write in silence.
+**Found by** a tester of the fixes to the adapters.
 
 **Kind.** False stop, with no fault and no retry.
 
@@ -16,4 +16,8 @@ Status: open.
 
 **Cause.** The policy is asked again at the approval, and `#approvalStep` now gives it the same step. Its agent so gets the carrier that was finished at its first answer. That finish should be held back, as LangGraph's `finishLater` does.
 
-**Test.** test/cases/adapters/approvals-check-meets-sealed-agent.py, which is expected to fail.
+**Fix.** The agents and delegates that a check starts are marked finished once it has asked for no approval, or else with the run. The OpenAI adapter does the same.
+
+**Cost.** If the run ends while it waits, and the check is never asked again, those carriers keep their places in the root.
+
+**Test.** `test/cases/adapters/approvals-check-meets-sealed-agent.py`.

@@ -1,8 +1,8 @@
 # An edit that takes one write away makes the next one again
 
-Status: open.
+Status: fixed.
 
-**Found by** a tester of the fixes to the adapters. No fix has been tried.
+**Found by** a tester of the fixes to the adapters.
 
 **Kind.** Silent double write, in plain use.
 
@@ -16,4 +16,8 @@ Status: open.
 
 **Cause.** Milk moves to tea's place, gets KEY_REUSED, and `is_edited` sends it under `digest(key, request)`. That its equal was made at another place is never looked for. A subgraph that begins anew (7d96cbdd) has the same code.
 
-**Test.** test/cases/adapters/edit-that-drops-a-write-doubles-the-next.py, which is expected to fail.
+**Fix.** After an edit, a write that gets `KEY_REUSED` tries the step's other places in order, until one has its equal or is free. Equal writes never take one place.
+
+**Cost.** A changed write costs one refused request for each earlier write of its step that has not been matched yet.
+
+**Test.** `test/cases/adapters/edit-that-drops-a-write-doubles-the-next.py`.

@@ -1,8 +1,8 @@
 # One invalid tool call makes an AI SDK run's approved calls fail with KEY_REUSED
 
-Status: open.
+Status: fixed.
 
-**Found by** a tester of the fixes to the adapters. No fix has been tried. The change that caused it stays, since this failure is loud and [the bug that it fixed](approval-hook-writes-twice.md) doubled a write in silence.
+**Found by** a tester of the fixes to the adapters.
 
 **Kind.** False refusal and loss, in plain use.
 
@@ -16,4 +16,8 @@ Status: open.
 
 **Cause.** `#approvalStep` first counts the calls whose policy is asked, and at the resumption all calls in the history. The invalid one is only in the second count.
 
-**Test.** test/cases/adapters/invalid-call-shifts-approvals-keys.py, which is expected to fail.
+**Fix.** An approval's id now names the step of the policy that asked for it, so a resumption counts nothing in the history.
+
+**Cost.** An approval's id is 23 characters longer.
+
+**Test.** `test/cases/adapters/invalid-call-shifts-approvals-keys.py`.

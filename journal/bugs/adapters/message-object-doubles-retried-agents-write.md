@@ -1,8 +1,8 @@
 # A retried node's agent orders twice if its input is a HumanMessage
 
-Status: open.
+Status: fixed.
 
-**Found by** a tester of the fixes to the adapters. No fix has been tried.
+**Found by** a tester of the fixes to the adapters.
 
 **Kind.** Double write, after one passing fault of the model.
 
@@ -16,4 +16,8 @@ Status: open.
 
 **Cause.** `start_graph` / `startGraph` keep the input by reference. LangGraph's reducer then gives the message object a random id, in place, so the retry's equal input no longer compares equal. Take a snapshot before the graph runs, and leave messages' ids out.
 
-**Test.** test/cases/adapters/message-object-doubles-retried-agents-write.py, which is expected to fail.
+**Fix.** The adapter compares copies of the inputs, taken before the graph runs and without the messages' ids.
+
+**Cost.** A subgraph's input is copied to a depth of four.
+
+**Test.** `test/cases/adapters/message-object-doubles-retried-agents-write.py`.

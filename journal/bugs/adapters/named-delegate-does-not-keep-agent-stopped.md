@@ -1,8 +1,8 @@
 # A stopped agent in a named delegate gets a new carrier when its node is retried
 
-Status: open.
+Status: fixed.
 
-**Found by** a tester of the fixes to the adapters. No fix has been tried.
+**Found by** a tester of the fixes to the adapters.
 
 **Kind.** A stopped agent acts.
 
@@ -16,4 +16,8 @@ Status: open.
 
 **Cause.** An agent's name, and a subgraph's keys, have the graph's number among all those of its task (`name_graph`, `startGraph`), whatever delegate it is in. Count by the calling work. That would also mend hooks-second-graph-skips-write and agent-v1-swaps-its-subgraphs-keys.
 
-**Test.** test/cases/adapters/named-delegate-does-not-keep-agent-stopped.py, which is expected to fail.
+**Fix.** Each delegate counts its own graphs, and finds its checkpoints and names through [slots](../../slots-for-subgraphs.md).
+
+**Cost.** The account of the slots lists it.
+
+**Test.** `test/cases/adapters/named-delegate-does-not-keep-agent-stopped.py`. `resumed-delegates-swap-subgraphs.py` resumes in a new process, and across the upgrade.

@@ -1,8 +1,8 @@
 # Subgraphs in parallel named delegates repeat their writes at a retry or a resumption
 
-Status: open.
+Status: fixed.
 
-**Found by** a tester of the fixes to the adapters. No fix has been tried.
+**Found by** a tester of the fixes to the adapters.
 
 **Kind.** Silent double writes, in the guide's own pattern.
 
@@ -16,4 +16,8 @@ Status: open.
 
 **Cause.** Graphs are numbered by arrival in their task, whatever delegate they are in, and each delegate first awaits its spawn. It is the cause of named-delegate-does-not-keep-agent-stopped, which is deterministic.
 
-**Test.** test/cases/adapters/parallel-delegates-double-subgraphs-writes.py, which is expected to fail.
+**Fix.** Each delegate counts its own graphs. See the account of the [slots](../../slots-for-subgraphs.md).
+
+**Cost.** That account lists it.
+
+**Test.** `test/cases/adapters/parallel-delegates-double-subgraphs-writes.py`.

@@ -1,8 +1,8 @@
 # After a retry, an approval resumes the failed attempt's subgraph
 
-Status: open.
+Status: fixed.
 
-**Found by** a tester of the fixes to the adapters. No fix has been tried. The change that caused it stays, since this failure is loud and a failed subgraph that begins anew can double its writes in silence.
+**Found by** a tester of the fixes to the adapters.
 
 **Kind.** An approved write is not made, after one retry.
 
@@ -16,4 +16,8 @@ Status: open.
 
 **Cause.** The waiting subgraph has number 1, but a resumption counts from 0 and meets attempt 1's checkpoints. In plain LangGraph the retry goes on to 1 and finds the waiting one. The adapter sees a failure with an equal input, and stays at 0.
 
-**Test.** test/cases/adapters/resumption-meets-failed-attempts-subgraph.py, which is expected to fail.
+**Fix.** Checkpoints record the owners of their [slots](../../slots-for-subgraphs.md), and a resumption takes its owner's latest one.
+
+**Cost.** The account of the slots lists it.
+
+**Test.** `test/cases/adapters/resumption-meets-failed-attempts-subgraph.py`.

@@ -1,8 +1,8 @@
 # A retry cannot get past a bad answer that its subgraph has saved
 
-Status: open.
+Status: fixed in part.
 
-**Found by** a tester of the fixes to the adapters. No fix has been tried. The change that caused it stays, since this failure is loud and a failed subgraph that begins anew can double its writes in silence.
+**Found by** a tester of the fixes to the adapters.
 
 **Kind.** A write is not made, after one bad answer of a model. Today's guide describes the resumption, so this may be a cost to record.
 
@@ -16,4 +16,10 @@ Status: open.
 
 **Cause.** A failed subgraph with an equal input always resumes, here at the node that checks. 8cbbb217 mended only the case where the caller does the check.
 
-**Test.** test/cases/adapters/retried-subgraph-keeps-its-bad-answer.py, which is expected to fail.
+**Fix.** A failed subgraph resumes only if it has derived a key, or if a tool call or a hook has written, named a carrier or lent its token. Any other can repeat nothing, so it begins anew, as in plain LangGraph.
+
+**Cost.** None.
+
+**Open.** A subgraph that has written, or that an earlier process began, still resumes with its bad answer. A new beginning would silently repeat an agent's writes, and any write with a timestamp, as 0.6.0 did. That is worse than this loud failure.
+
+**Test.** `test/cases/adapters/retried-subgraph-keeps-its-bad-answer.py`. `subgraph-that-wrote-keeps-its-bad-answer.py` shows what is open.

@@ -1,8 +1,8 @@
 # A second Celery application makes a plain task look fenced, and its chain is lost
 
-Status: open.
+Status: fixed.
 
-**Found by** a tester of the fixes to the adapters. No fix has been tried.
+**Found by** a tester of the fixes to the adapters.
 
 **Kind.** A write is not made; needs two applications in one process.
 
@@ -16,4 +16,8 @@ Status: open.
 
 **Cause.** Celery shares each task with all applications by default, under each one's base class. `_fenced_named` now looks in all of `_apps`, and finds the plain task's fenced twin.
 
-**Test.** test/cases/adapters/second-celery-app-breaks-chain.py, which is expected to fail.
+**Fix.** A signature's own task says whether it is fenced, and a sent message is a fenced task's only if it has the header.
+
+**Cost.** None.
+
+**Test.** `test/cases/adapters/second-celery-app-breaks-chain.py`.

@@ -1,8 +1,8 @@
 # With a trimmed history, the AI SDK's second approved call fails with KEY_REUSED
 
-Status: open.
+Status: fixed.
 
-**Found by** a tester of the fixes to the adapters. No fix has been tried. The change that caused it stays, since this failure is loud and [the bug that it fixed](approval-hook-writes-twice.md) doubled a write in silence.
+**Found by** a tester of the fixes to the adapters.
 
 **Kind.** False refusal and loss, in plain use.
 
@@ -16,4 +16,8 @@ Status: open.
 
 **Cause.** `Turn.#approvalStep` keys a policy by the count of tool results in the history. With a window, the second call's check at its resumption gets (0, tool, 1), the first call's step.
 
-**Test.** test/cases/adapters/trimmed-history-breaks-approval-policy.py, which is expected to fail.
+**Fix.** An approval's id now names the step of the policy that asked for it, so a resumption counts nothing in the history. A new step also has the approval that began its turn.
+
+**Cost.** An approval's id is 23 characters longer.
+
+**Test.** `test/cases/adapters/trimmed-history-breaks-approval-policy.py`.

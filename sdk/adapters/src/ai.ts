@@ -1,4 +1,5 @@
 // The adapter for Vercel's AI SDK.
+import { createHash } from "node:crypto";
 import { generateId, type ModelMessage, ToolLoopAgent, type ToolLoopAgentSettings, type ToolSet } from "ai";
 import { current, type Work } from "rootfence";
 import { within } from "./within.js";
@@ -11,6 +12,8 @@ type Call = { prompt?: string | ModelMessage[]; messages?: ModelMessage[]; abort
 
 /** The end of an approval's id, which says which of its caller's agents of that name has asked. */
 const ordinalMark = /-rootfence([1-9]\d{0,14})$/;
+/** What comes before that mark if a policy has asked. It names the policy's step. */
+const policyMark = /-policy([0-9a-f]{16})-rootfence\d+$/;
 const callbackNames = /^(experimental_)?(on[A-Z]|prepare|repair|toModelOutput$)/;
 /** By caller and by id, the ordinals of the agents that wait for an approval whose id a provider has made. */
 const waiting = new WeakMap<Work, Map<string, number>>();
@@ -54,6 +57,10 @@ class Turn {
   readonly #history: ModelMessage[];
   /** The tool results before the model's latest call, counted before `prepareStep` can trim them. */
   #results: number | undefined;
+  /** The mark of the policy that has just answered. The SDK makes an approval's id before it asks the next policy. */
+  #policyMark = "";
+  /** The steps of the policies that have been asked since the model's latest call, each with its tool call. */
+  readonly #checks = new Map<Work, string>();
 
   constructor(name: string, { prompt, messages = [], abortSignal }: Call) {
     const caller = current();
@@ -80,9 +87,10 @@ class Turn {
       toolApproval: toolApproval && this.#policies(toolApproval),
       _internal: {
         ..._internal,
-        generateId: () => `${(_internal?.generateId ?? generateId)()}-rootfence${this.#ordinal}`,
+        generateId: () => `${(_internal?.generateId ?? generateId)()}${this.#policyMark}-rootfence${this.#ordinal}`,
       },
       prepareStep: async (step) => {
+        await this.#endChecks([]);
         await this.#agent.beforeModel();
         this.#results = resultsIn([...step.initialMessages, ...step.responseMessages]);
         return prepareStep?.(step);
@@ -93,6 +101,9 @@ class Turn {
           const isProviders = part.type === "tool-approval-request" && !ordinalMark.test(part.approvalId);
           if (isProviders) this.#waiting.set(part.approvalId, this.#ordinal);
         }
+        await this.#endChecks(
+          content.flatMap((part) => (part.type === "tool-approval-request" ? part.toolCall.toolCallId : [])),
+        );
         // A call without a result waits for a person or a browser.
         const answered = content.filter(({ type }) => type === "tool-result" || type === "tool-error");
         try {
@@ -127,16 +138,30 @@ class Turn {
       this.#approvalStep(tool, options.toolCallId).run(() => policy.call(owner, input, options))) as Policy;
   }
 
-  /** A policy is asked again when the approval comes. A call's place survives that, and a job's retry too. */
+  /** A call's place survives a job's retry. A policy is asked again when the approval comes, whose id names the step. */
   #approvalStep(tool: string, id: string): Work {
-    if (this.#results !== undefined) {
-      const place = this.#agent.places.count(`approval ${this.#results} ${tool}`);
-      return this.#agent.part("approval", this.#results, tool, place);
+    if (this.#results === undefined) {
+      const requests = this.#history.map((message) => requestsOf(id, message)).findLast((ids) => ids.length > 0) ?? [];
+      const approved = requests.filter((request) => isApproved(request, this.#history.at(-1)));
+      const request = approved[this.hooks.places.count(`approval ${id}`) - 1] ?? id;
+      return this.#agent.part("approval", policyMark.exec(request)?.[1] ?? request).asCheck();
     }
-    const turns = this.#history.map((message) => callsOf(tool, message));
-    const asking = turns.findLastIndex((ids) => ids.includes(id));
-    const place = (turns[asking] ?? []).indexOf(id) + 1;
-    return this.#agent.part("approval", resultsIn(this.#history.slice(0, asking)), tool, place);
+    const place = this.hooks.places.count(`policy ${this.#results} ${tool}`);
+    const name = createHash("sha256")
+      .update(JSON.stringify([this.#results, tool, place, ...this.#approval]))
+      .digest("hex")
+      .slice(0, 16);
+    const step = this.#agent.part("approval", name).asCheck();
+    this.#policyMark = `-policy${name}`;
+    this.#checks.set(step, id);
+    return step;
+  }
+
+  async #endChecks(waiting: string[]): Promise<void> {
+    const ended = [...this.#checks].filter(([, call]) => !waiting.includes(call));
+    this.#checks.clear();
+    this.#policyMark = "";
+    await Promise.all(ended.map(([step]) => step.endCheck()));
   }
 
   #stepped(name: string, tool: ToolSet[string]): ToolSet[string] {
@@ -161,9 +186,17 @@ class Turn {
   }
 }
 
-function callsOf(tool: string, { role, content }: ModelMessage): string[] {
+/** Returns the ids of a message's requests to approve a call. Some models use one id for all the calls of a turn. */
+function requestsOf(call: string, { role, content }: ModelMessage): string[] {
   if (role !== "assistant" || !Array.isArray(content)) return [];
-  return content.flatMap((part) => (part.type === "tool-call" && part.toolName === tool ? part.toolCallId : []));
+  return content.flatMap((part) =>
+    part.type === "tool-approval-request" && part.toolCallId === call ? part.approvalId : [],
+  );
+}
+
+function isApproved(request: string, answers: ModelMessage | undefined): boolean {
+  const parts = answers?.role === "tool" ? answers.content : [];
+  return parts.some((part) => part.type === "tool-approval-response" && part.approvalId === request && part.approved);
 }
 
 function resultsIn(messages: ModelMessage[]): number {

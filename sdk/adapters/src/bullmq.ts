@@ -68,7 +68,8 @@ async function withCarrier(work: Work, queue: string, job: NewJob): Promise<NewJ
   const id = job.opts?.jobId ? JSON.stringify([queue, job.opts.jobId]) : undefined;
   const rootfence = await work.job(job.name, id);
   // Only an id that a retry has too can show that no copy of the job is in the queue.
-  const needsId = job.opts?.deduplication && !job.opts.deduplication.keepLastIfActive && !id;
+  // But after an edit, that id would make BullMQ drop a corrected job.
+  const needsId = job.opts?.deduplication && !job.opts.deduplication.keepLastIfActive && !id && !work.isEdited;
   const opts = needsId ? { ...job.opts, jobId: `rootfence-${work.carrierOfJob(rootfence)}` } : job.opts;
   return { ...job, data: { ...data, rootfence }, opts };
 }

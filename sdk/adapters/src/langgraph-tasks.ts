@@ -8,7 +8,7 @@ import { type BaseCheckpointSaver, getConfig, type StateSnapshot } from "@langch
 import { ToolNode } from "@langchain/langgraph/prebuilt";
 import { Pregel } from "@langchain/langgraph/pregel";
 import { ambient, current, maxHeldBack, RootfenceError, type Work } from "rootfence";
-import { marking, marksOf } from "./langgraph-marks.js";
+import { editingAs, isEditedAs, marking, marksOf } from "./langgraph-marks.js";
 import { maxGap, type Slot, Slots, snapshot } from "./langgraph-slots.js";
 import { within } from "./within.js";
 
@@ -86,7 +86,7 @@ export class Task {
     const step = owner.uncheckedStep(...this.names, ...ids);
     step.isEdited ||= this.isEdited;
     step.scope = ids;
-    // A node's carriers keep their names in a new beginning, but a tool call gets another id.
+    // In a new beginning a node has its carriers and its own keys again, but a model makes other tool calls.
     const isNode = ids.length === 0 || ids[0] === "rootfence";
     step.places.onUse = (what) => (what === "key" || !isNode) && this.graph.noteAction();
     return step;
@@ -333,7 +333,10 @@ export class Graph {
       for (const { id } of state.tasks) this.#oldTasks.add(id);
     let waiting = idsOf(state, step);
     while (state.parentConfig && ["update", "fork"].includes(String(state.metadata?.source))) {
+      const edit = state.metadata;
       state = await this.#state(compiled, namespace, state.parentConfig.configurable?.checkpoint_id);
+      // An edit in a node's name ends that node's task.
+      state = { ...state, tasks: state.tasks.filter(({ name }) => !isEditedAs(edit, name)) };
       // If that step was over, the tasks of a fork are other tasks.
       if (await this.#isOver(state)) return;
       waiting = new Map([...idsOf(state, step)].filter(([position]) => waiting.has(position)));
@@ -384,6 +387,16 @@ const plain = Pregel.prototype._streamIterator;
 Pregel.prototype._streamIterator = function (input, options) {
   if (!ambient.getStore()) return plain.call(this, input, options);
   return Graph.stream(this, input, options ?? {}, (own) => plain.call(this, input, own));
+};
+
+// An edit may be made outside any run, so this one wrapper acts everywhere.
+const bulkUpdateState = Pregel.prototype.bulkUpdateState;
+Pregel.prototype.bulkUpdateState = function (config, steps) {
+  const nodes = steps.flatMap(({ updates }) => updates.flatMap(({ asNode }) => asNode ?? [])).map(String);
+  if (nodes.length === 0) return bulkUpdateState.call(this, config, steps);
+  const value = (config: RunnableConfig) =>
+    editingAs(Reflect.get(this, "_stateCheckpointer").call(this, config), nodes);
+  return bulkUpdateState.call(Object.create(this, { _stateCheckpointer: { value } }), config, steps);
 };
 
 type RunTool = (call: object, config: RunnableConfig, ...rest: unknown[]) => unknown;

@@ -1,6 +1,7 @@
 // The adapter for the OpenAI Agents SDK.
 // It leaves a tool's `invoke` as it is, because the SDK checks an approval against parsed arguments only for its own.
 import { type Agent, type AgentOutputType, type Tool, tool } from "@openai/agents";
+import { followListeners } from "./openai-listeners.js";
 import { adapted, inCheck, isActive, runningTurn, type SomeAgent } from "./openai-turns.js";
 
 const checked = new WeakSet<object>();
@@ -19,6 +20,7 @@ export function fenced<Context, Output extends AgentOutputType>(agent: Agent<Con
   if (adapted.has(agent)) return agent;
   adapted.add(agent);
   gateModel(agent, agent);
+  followListeners(agent);
   agent.on("agent_tool_start", (context, tool, { toolCall }) => {
     const id = "callId" in toolCall ? toolCall.callId : toolCall.id;
     runningTurn(agent, context)

@@ -3,6 +3,7 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import { type AgentInputItem, Runner, RunState, realtime } from "@openai/agents";
 import { ambient, current, RootfenceError, type Work } from "rootfence";
+import { followListeners, listenersEnd } from "./openai-listeners.js";
 
 export interface SomeAgent {
   name: string;
@@ -48,12 +49,14 @@ export function isActive(agent: SomeAgent): boolean {
 }
 
 /** Runs a check of one tool call. A resumption may run it again, so its keys come from that call. */
-export function inCheck<T>(check: string, call: string, body: () => T): T {
+export async function inCheck<T>(check: string, call: string, body: () => Promise<T>): Promise<T> {
   const turn = turns.getStore();
   const agent = turn?.active;
   if (!turn || !agent || !adapted.has(agent)) return body();
   let work: Work | undefined;
-  return ambient.run(() => (work ??= turn.toolCall(agent, check, call)), body);
+  const answer = await ambient.run(() => (work ??= turn.toolCall(agent, check, call).asCheck()), body);
+  if (answer !== true) await work?.endCheck();
+  return answer;
 }
 
 /** One call of the runner, with the agents that it reaches by hand-offs. */
@@ -66,6 +69,7 @@ class Turn {
   readonly #restored: Map<string, number>;
   /** The number of the model's calls that a restored state had made. */
   readonly #restoredAt: number | undefined;
+  #listeners: Promise<unknown> | undefined;
   readonly #works = new Map<SomeAgent, { work: Work; hooks: Work; ordinal: number }>();
 
   constructor(
@@ -128,7 +132,9 @@ class Turn {
   #finish(agent: SomeAgent): void {
     const { work, ordinal } = this.#carrierOf(agent);
     this.carriers.open = this.carriers.open.filter((open) => open[0] !== agent.name || open[1] !== ordinal);
-    void work.finish();
+    work.endTurn();
+    this.#listeners = Promise.all([this.#listeners, listenersEnd()]);
+    void this.#listeners.then(() => work.endTurns(this.signal));
   }
 
   #carrierOf(agent: SomeAgent) {
@@ -156,6 +162,7 @@ const run = runners.run;
 runners.run = async function (agent, input, options) {
   if (!ambient.getStore()) return turns.run(undefined, () => run.call(this, agent, input, options));
   const [caller, state] = [current(), input instanceof RunState ? input : undefined];
+  followListeners(this);
   const live = state && liveTurns.get(state);
   const turn = live?.caller === caller ? live : new Turn(caller, state);
   Object.assign(turn, { active: state?._currentAgent ?? agent, signal: options?.signal });

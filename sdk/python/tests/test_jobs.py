@@ -1,4 +1,5 @@
 import asyncio
+import threading
 import unittest
 from unittest import mock
 
@@ -31,3 +32,18 @@ class JobsTest(unittest.TestCase):
         asyncio.run(both())
         self.assertEqual([call.args[3] for call in commit.call_args_list], ["apology"])
         self.assertRaisesRegex(Error, "KEY_REUSED", job.branch.complete)
+
+    def test_a_retried_agents_writes_overlap_after_a_new_one(self) -> None:
+        async def three() -> None:
+            tool = job.unsaved()
+            await asyncio.gather(*(tool.acommit("mail", item) for item in ("tea", "milk", "jam")))
+
+        def answer(_token: str, _service: str, _key: str, item: str) -> mock.Mock:
+            if item != "tea":
+                together.wait(20)
+            return mock.Mock(outcome="committed", replayed=False)
+
+        job, commit = job_that_meets("")
+        job.branch.tree.is_retry, commit.side_effect, together = True, answer, threading.Barrier(2)
+        asyncio.run(three())
+        self.assertEqual(commit.call_count, 3)

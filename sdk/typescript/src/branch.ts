@@ -31,6 +31,8 @@ export class Branch {
   readonly tree: Tree;
   /** It has answered, and may get another turn. A seal would refuse that, so it finishes with its parent. */
   betweenTurns = false;
+  /** The check that has started it. An approval runs that check again, so no seal may take it yet. */
+  startedBy: object | undefined;
   /** The signal of the framework's call, which ends the waits of this carrier and its descendants. */
   signal: AbortSignal | undefined;
   /** The threads of graphs that have stopped before their end. */
@@ -147,7 +149,7 @@ export class Branch {
       for (const task of this.#tasks.values()) if (task.betweenTurns) void task.finish();
       await this.#tasksFinishes();
       const isTask = typeof this.#origin !== "string" && this.#origin.spec.kind === "task";
-      await (isTask && !this.tree.top ? this.holdBack() : this.#mark());
+      await (isTask && (!this.tree.top || this.startedBy) ? this.holdBack() : this.#mark());
     })();
     return this.#finishing;
   }
@@ -156,6 +158,13 @@ export class Branch {
   holdBack(): Promise<void> {
     this.tree.heldBack.add(this);
     return this.#markHeldBack(maxHeldBack);
+  }
+
+  /** Marks the finished carriers of a check that will not run again. */
+  async markStartedBy(check: object): Promise<void> {
+    const started = [...this.tree.heldBack].filter((branch) => branch.startedBy === check);
+    for (const branch of started) this.tree.heldBack.delete(branch);
+    await Promise.all(started.map((branch) => branch.#mark()));
   }
 
   async #markHeldBack(leave: number): Promise<void> {

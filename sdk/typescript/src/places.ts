@@ -1,6 +1,7 @@
 // Derives names and keys, only from ids that a retry has too and from the order of the calls.
 // A changed derivation repeats the effects of all work that is retried across an upgrade. sdk/vectors/names.json pins them.
 import { createHash } from "node:crypto";
+import { reasonOf } from "./errors.js";
 
 /** A write. Its content may have to be read first, as that of a form or a stream. */
 export interface Write {
@@ -22,6 +23,10 @@ export class Order {
   numbered: Promise<unknown> = Promise.resolve();
   /** It ends once the last write that was sent in turn has its answer. */
   answered: Promise<unknown> = Promise.resolve();
+  /** The services at which a write has been no replay, so that the earlier attempt's writes lie behind. */
+  readonly caughtUp = new Set<string>();
+  /** After an edit: which write has had an answer at a place, and which of the equal writes has tried it. */
+  readonly held = new Map<string, number>();
 
   constructor(id: string) {
     this.id = id;
@@ -32,8 +37,8 @@ export class Order {
 export class Places {
   readonly step: string;
   readonly shared: Order | undefined;
-  /** It is told of each key and name that is derived here, or under a carrier that was named here. */
-  onUse: ((what: "key" | "name") => void) | undefined;
+  /** It is told of each derived key, and of each other write, carrier or loan of a token, here or below. */
+  onUse: ((what: "key" | "other") => void) | undefined;
   readonly #order: Order;
   readonly #counts = new Map<string, number>();
 
@@ -60,7 +65,7 @@ export class Places {
   }
 
   #nameAt(name: string, place: string | number): string {
-    this.onUse?.("name");
+    this.onUse?.("other");
     return `${name.replace(/[^ -~]/g, "?").slice(0, 100)} ${digest(this.#order.id, name, place).slice(0, 12)}`;
   }
 
@@ -90,11 +95,32 @@ export class Places {
     return taken;
   }
 
-  /** Sends a write once those that were given here before it have their answers. */
-  inTurn<T>(send: () => Promise<T>): Promise<T> {
-    const sent = this.#order.answered.then(send);
-    this.#order.answered = sent.catch(() => {});
+  /** Sends a write once those that were given here before it can no longer meet an earlier attempt's. */
+  inTurn<T>(service: string, send: () => Promise<T>, isNew: (answer: T) => boolean): Promise<T> {
+    const { answered, caughtUp } = this.#order;
+    const sent = answered.then(send);
+    this.#order.answered = answered
+      .then(async () => caughtUp.has(service) || (isNew(await sent) && caughtUp.add(service)))
+      .catch(() => {});
     return sent;
+  }
+
+  /** An edit may have moved a write. So it tries its own place and then each other, until one has its equal or is free. */
+  async search<T>(service: string, request: string, own: number, send: (number: number) => Promise<T>): Promise<T> {
+    const { held } = this.#order;
+    for (let other = 0; ; other++) {
+      const number = other || own;
+      const [place, trial] = [digest(service, number), digest(request, number)];
+      if (other === own || (held.get(place) ?? held.get(trial) ?? own) !== own) continue;
+      held.set(trial, own);
+      try {
+        const answer = await send(number);
+        held.set(place, own);
+        return answer;
+      } catch (error) {
+        if (reasonOf(error) !== "KEY_REUSED") throw error;
+      }
+    }
   }
 
   giveBack(target: string, content: string, number: number): void {

@@ -2,7 +2,7 @@
 import { Branch, type Tree } from "./branch.js";
 import type { Client } from "./client.js";
 import { Proxies } from "./proxies.js";
-import { Seals } from "./seals.js";
+import { isEdited, Seals } from "./seals.js";
 import { parseToken } from "./token.js";
 import { type Narrowing, type Settings, Work } from "./work.js";
 
@@ -48,10 +48,11 @@ export class Runs {
     { whenSuspended = "yield", isRetry }: Partial<Pick<Tree, "whenSuspended" | "isRetry">> = {},
   ): Promise<T> {
     const tree: Tree = { client: this.#client, whenSuspended, isRetry, heldBack: new Set() };
-    return this.#complete(new Branch(tree, this.#settings.seals.open(sealed)), body);
+    return this.#complete(new Branch(tree, this.#settings.seals.open(sealed)), body, isEdited(sealed));
   }
 
-  #complete<T>(branch: Branch, body: () => T | PromiseLike<T>): Promise<T> {
-    return branch.complete(() => new Work(this.#settings, branch).run(body));
+  #complete<T>(branch: Branch, body: () => T | PromiseLike<T>, isEdited = false): Promise<T> {
+    const work = Object.assign(new Work(this.#settings, branch), { isEdited });
+    return branch.complete(() => work.run(body));
   }
 }

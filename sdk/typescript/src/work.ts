@@ -4,7 +4,7 @@ import { contentOf, watched } from "./bodies.js";
 import { Branch } from "./branch.js";
 import { isReadMethod } from "./classify.js";
 import type { CarrierSpec } from "./client.js";
-import { RootfenceError, reasonOf } from "./errors.js";
+import { RootfenceError } from "./errors.js";
 import { payloadOf, type Receipt } from "./messages.js";
 import { digest, Order, Places, type Write } from "./places.js";
 import { afterRedirect } from "./protected.js";
@@ -27,6 +27,9 @@ export interface Settings {
   seals: Seals;
 }
 
+/** Whether an answer settles its write, and if so whether an earlier call made the effect. */
+type Verdict = "unsettled" | "replayed" | "new";
+
 /** One attempt at one step of a carrier. */
 export class Work {
   /** For adapters. */
@@ -37,6 +40,7 @@ export class Work {
   scope: string[] = [];
   readonly #settings: Settings;
   readonly #branch: Branch;
+  #check: Work | undefined;
   #divergence: RootfenceError | undefined;
 
   constructor(settings: Settings, branch: Branch, places = new Places()) {
@@ -62,17 +66,16 @@ export class Work {
         return proxies.send(token, url, { ...init, method, headers, body, redirect, signal: init.signal });
       }, init.signal ?? undefined);
     };
+    if (!isReadMethod(method)) this.places.onUse?.("other");
     const key = init.key ?? undefined;
     if (key !== undefined || hasKey(headers) || isReadMethod(method)) return send(key);
     const content = read.then((body) => contentOf(body ? new Uint8Array(body) : "", headers.get("Content-Type")));
     const { answer, giveBack } = await this.#keyed(
       { service, target: digest(service, method, url.pathname, url.search), content },
       send,
+      verdictOfResponse,
     );
-    const isRefused = answer.headers.get("Rootfence-Outcome") === "refused" && !afterRedirect.has(answer);
-    if (answer.status < 400 || isRefused) return watched(answer, giveBack);
-    giveBack();
-    return answer;
+    return verdictOfResponse(answer) === "unsettled" ? answer : watched(answer, giveBack);
   }
 
   /** Makes an effect at a service that takes `Client.commit`. */
@@ -82,15 +85,15 @@ export class Work {
         (token) => this.#branch.tree.client.commit(service, { token, key, payload }),
         signal ?? undefined,
       );
+    this.places.onUse?.("other");
     if (key !== undefined && key !== null) return send(key);
     const content = Promise.resolve(contentOf(payloadOf({ payload })));
-    const { answer, giveBack } = await this.#keyed({ service, target: service, content }, send);
-    if (!["committed", "declined", "refused", "read"].includes(answer.outcome)) giveBack();
-    return answer;
+    return (await this.#keyed({ service, target: service, content }, send, verdictOfReceipt)).answer;
   }
 
   /** Lends the token to any other call, such as a guard's. The call is repeated while it throws SUSPENDED. */
   use<T>(call: (token: string) => Promise<T>, signal?: AbortSignal | null): Promise<T> {
+    this.places.onUse?.("other");
     return this.#branch.use(call, signal ?? undefined, { lent: true });
   }
 
@@ -150,6 +153,17 @@ export class Work {
     return this.#derived(this.#branch, new Places(digest(this.places.step, ...ids), this.places.shared));
   }
 
+  /** Returns this step as a check that an approval may run again. Its carriers are marked finished at `endCheck`. */
+  asCheck(): Work {
+    this.#check = this;
+    return this;
+  }
+
+  /** Says that this check has asked for no approval. */
+  async endCheck(): Promise<void> {
+    if (this.#branch.tree.top) await this.#branch.markStartedBy(this);
+  }
+
   /** Spawns a job's carrier, and returns its token in the encrypted form that `Runs.runJob` takes. */
   async job(name: string, id?: string): Promise<string> {
     const spec = {
@@ -159,7 +173,7 @@ export class Work {
     const token = await this.#branch.child(spec).token();
     // A job that began again would queue its jobs again, at each beginning.
     this.#branch.tree.whenSuspended = "wait";
-    return this.#settings.seals.seal(token);
+    return this.#settings.seals.seal(token, this.isEdited);
   }
 
   /** Returns letters and digits that stand for the carrier of a job's encrypted token. */
@@ -214,25 +228,31 @@ export class Work {
     const work = new Work(this.#settings, branch, places);
     work.isEdited = this.isEdited;
     work.scope = this.scope;
+    work.#check = this.#check;
+    if (branch !== this.#branch) branch.startedBy = this.#check;
     work.places.onUse = this.places.onUse;
     return work;
   }
 
   /** Sends a write with its derived key. After `giveBack`, the next equal write gets that key. */
-  #keyed<T>(write: Write, send: (key: string) => Promise<T>): Promise<{ answer: T; giveBack: () => void }> {
+  #keyed<T>(
+    write: Write,
+    send: (key: string) => Promise<T>,
+    verdictOf: (answer: T) => Verdict,
+  ): Promise<{ answer: T; giveBack: () => void }> {
     const { tree, path } = this.#branch;
     const ready = Promise.all([this.places.take(write), write.content]);
     ready.catch(() => {}); // The caller hears of an unreadable body in its turn.
     const attempt = async () => {
       const [number, content] = await ready;
       if (this.#divergence) throw this.#divergence;
+      const sendAt = (number: number) => send(this.places.key(path, number));
       const giveBack = () => this.places.giveBack(write.target, content, number);
       try {
-        const key = this.places.key(path, number);
-        const answer = await send(key).catch((error) => {
-          if (reasonOf(error) !== "KEY_REUSED" || !this.isEdited) throw error;
-          return send(digest(key, write.target, content));
-        });
+        const answer = await (this.isEdited
+          ? this.places.search(write.service, digest(write.target, content), number, sendAt)
+          : sendAt(number));
+        if (verdictOf(answer) === "unsettled") giveBack();
         return { answer, giveBack };
       } catch (error) {
         giveBack();
@@ -246,6 +266,19 @@ export class Work {
       }
     };
     // A model that is asked anew may move a write, which must not be out before that refusal comes.
-    return tree.isRetry && this.places.shared ? this.places.inTurn(attempt) : attempt();
+    if (!tree.isRetry || !this.places.shared) return attempt();
+    return this.places.inTurn(write.service, attempt, ({ answer }) => verdictOf(answer) === "new");
   }
+}
+
+function verdictOfResponse(answer: Response): Verdict {
+  const isRefused = answer.headers.get("Rootfence-Outcome") === "refused" && !afterRedirect.has(answer);
+  if (answer.status >= 400 && !isRefused) return "unsettled";
+  // The answer at the end of a redirect does not say whether the write before it was a replay.
+  return answer.headers.has("Rootfence-Replayed") || afterRedirect.has(answer) ? "replayed" : "new";
+}
+
+function verdictOfReceipt({ outcome, replayed }: Receipt): Verdict {
+  if (!["committed", "declined", "refused", "read"].includes(outcome)) return "unsettled";
+  return replayed ? "replayed" : "new";
 }

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A tool's needsApproval asks a fenced agent that only reads. The root seals while the run waits for the person.
 
 The control has no seal.

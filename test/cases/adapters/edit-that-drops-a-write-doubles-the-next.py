@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node orders a list's items and waits. A person takes the first item off the list, and resumes.
 
 The control takes the last item off.

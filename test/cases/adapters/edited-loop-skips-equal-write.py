@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node that loops to itself orders and waits. A person answers for it with an edit, and it orders the same again.
 
 The control answers with a resumption.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An AI SDK model makes three calls of a tool whose needsApproval files a ticket. The first has invalid input.
 
 The control has the invalid call last.

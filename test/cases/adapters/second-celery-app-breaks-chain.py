@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A process has the guide's Celery application and a plain one, which fences one task with base=.
 The plain one sends a chain of a plain task and that fenced one.
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An AI SDK agent's needsApproval files a ticket. Each resumption keeps only the prompt and the model's last turn.
 
 The control keeps the whole history.

@@ -72,7 +72,7 @@ class Task:
         step = owner.step(*self.place, *ids)
         step.is_edited |= self.is_edited
         step.scope = ids
-        # A node's carriers keep their names in a new beginning, but a tool call gets another id.
+        # In a new beginning a node has its carriers and its own keys again, but a model makes other tool calls.
         is_node = not ids or ids[0] == "rootfence"
         slots = self.graph.slots
 

@@ -4,13 +4,18 @@ A changed derivation repeats the effects of work that is retried across an upgra
 """
 
 import hashlib
+import itertools
 import re
 import threading
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from json import dumps
-from typing import Literal
+from typing import Literal, TypeVar
+
+from ._errors import Error
+
+T = TypeVar("T")
 
 
 @dataclass
@@ -24,7 +29,11 @@ class Order:
     unsettled: dict[str, list[tuple[int, "Places"]]] = field(default_factory=dict)
     """By request, the writes whose callers got no answer that settles them. A repeat must have the same number."""
     answered: threading.Event | None = None
-    """It is set once the last write so far has its answer."""
+    """It is set once the last write so far can no longer meet an earlier attempt's."""
+    caught_up: set[str] = field(default_factory=set)
+    """The services at which a write has been no replay, so that the earlier attempt's writes lie behind."""
+    held: dict[tuple[str, int], int] = field(default_factory=dict)
+    """After an edit: which write has had an answer at a place, and which of the equal writes has tried it."""
     lock: threading.Lock = field(default_factory=threading.Lock)
 
 
@@ -34,8 +43,8 @@ class Places:
     def __init__(self, step: str = "", shared: Order | None = None) -> None:
         self.step = step
         self.shared = shared
-        self.on_use: Callable[[Literal["key", "name"]], None] = lambda _: None
-        """It is told of each key and name that is derived here, or under a carrier that was named here."""
+        self.on_use: Callable[[Literal["key", "other"]], None] = lambda _: None
+        """It is told of each derived key, and of each other write, carrier or loan of a token, here or below."""
         self._order = shared or Order(step)
         self._counts: Counter[str] = Counter()
 
@@ -48,7 +57,7 @@ class Places:
         return self.count(f"name {name}")
 
     def name(self, name: str, which: str | int | None) -> str:
-        self.on_use("name")
+        self.on_use("other")
         what = f"name {name}"
         place = self.ordinal(name) if which is None else which
         if self.shared:
@@ -74,6 +83,27 @@ class Places:
         with self._order.lock:
             earlier, self._order.answered = self._order.answered, answered
         return earlier
+
+    def search(self, service: str, request: str, own: int, send: Callable[[int], T]) -> T:
+        """An edit may have moved a write. It tries its own place and then each other, for its equal or a free one."""
+        order = self._order
+        numbers = itertools.chain([own], (other for other in itertools.count(1) if other != own))
+        while True:
+            number = next(numbers)
+            with order.lock:
+                if (
+                    order.held.get((service, number), own) != own
+                    or order.held.setdefault((request, number), own) != own
+                ):
+                    continue
+            try:
+                answer = send(number)
+            except Error as error:
+                if error.reason != "KEY_REUSED":
+                    raise
+            else:
+                order.held[service, number] = own
+                return answer
 
     def give_back(self, request: str, number: int) -> None:
         with self._order.lock:

@@ -4,7 +4,7 @@ import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from json import dumps
-from typing import TypedDict, TypeVar, Unpack
+from typing import Literal, TypedDict, TypeVar, Unpack
 
 from ._ambient import entered, generator_that_enters
 from ._branch import INHERITED, Branch
@@ -22,6 +22,8 @@ T = TypeVar("T")
 _TIMEOUT = 660.0
 _Call = AbstractContextManager[Callable[[], T]]
 """A call, to be made inside its block. An exception that leaves the block says that the caller has no answer."""
+_Verdict = Literal["unsettled", "replayed", "new"]
+"""Whether an answer settles its write, and if so whether an earlier call made the effect."""
 
 
 class RequestOptions(TypedDict, total=False):
@@ -70,6 +72,7 @@ class Work:
 
     def use(self, call: Callable[[str], T]) -> T:
         """Lend the token to any other call, such as a guard's. The call is repeated while it raises SUSPENDED."""
+        self.places.on_use("other")
         return self.branch.use(call, lent=True)
 
     def delegate(
@@ -155,51 +158,48 @@ class Work:
             timeout = options.get("timeout", _TIMEOUT)
             return self._proxies[service].send(token, method, path, body, headers | keyed, timeout)
 
-        def is_settled(response: Response) -> bool:
-            return response.status < 400 or (
-                response.headers["Rootfence-Outcome"] == "refused" and not response.redirected
-            )
-
+        if not is_read_method(method):
+            self.places.on_use("other")
         key = options.get("key")
         if key is not None or headers.keys() & KEY_HEADERS or is_read_method(method):
             return nullcontext(lambda: self.branch.use(lambda token: send(token, key)))
-        return self._keyed(service, digest(service, method, path, (body or b"").hex()), send, is_settled)
+        return self._keyed(service, digest(service, method, path, (body or b"").hex()), send, _verdict_of_response)
 
     def _commit(self, service: str, payload: bytes | str, key: str | None) -> _Call[Receipt]:
         def send(token: str, key: str) -> Receipt:
             return self.branch.tree.client.commit(token, service, key, payload)
 
-        def is_settled(receipt: Receipt) -> bool:
-            return receipt.outcome in ("committed", "declined", "refused", "read")
-
+        self.places.on_use("other")
         if key is not None:
             return nullcontext(lambda: self.branch.use(lambda token: send(token, key)))
-        return self._keyed(service, digest(service, to_bytes(payload).hex()), send, is_settled)
+        return self._keyed(service, digest(service, to_bytes(payload).hex()), send, _verdict_of_receipt)
 
     @contextmanager
     def _keyed(
-        self, service: str, request: str, send: Callable[[str, str], T], is_settled: Callable[[T], bool]
+        self, service: str, request: str, send: Callable[[str, str], T], verdict_of: Callable[[T], _Verdict]
     ) -> Iterator[Callable[[], T]]:
         """The key is taken and given back in the caller's own task, since a cancelled call's thread goes on."""
         if self._diverged:
             raise _divergence()
         number = self.places.take(service, request)
-        key = self.places.key(self.branch.path, number)
         settled, answered = False, threading.Event()
         earlier = self.places.take_turn(answered)
+
+        def send_at(number: int) -> T:
+            return self.branch.use(lambda token: send(token, self.places.key(self.branch.path, number)))
 
         def call() -> T:
             nonlocal settled
             # A model that is asked anew may move a write, which must not be out before an earlier one's KEY_REUSED.
-            if earlier and self.branch.tree.is_retry and self.places.shared:
+            order = self.places.shared if self.branch.tree.is_retry else None
+            if order and earlier:
                 earlier.wait()
-            try:
-                answer = self.branch.use(lambda token: send(token, key))
-            except Error as error:
-                if error.reason != "KEY_REUSED" or not self.is_edited:
-                    raise
-                answer = self.branch.use(lambda token: send(token, digest(key, request)))
-            settled = is_settled(answer)
+            if order and service in order.caught_up:
+                answered.set()
+            answer = self.places.search(service, request, number, send_at) if self.is_edited else send_at(number)
+            settled = verdict_of(answer) != "unsettled"
+            if order and verdict_of(answer) == "new":
+                order.caught_up.add(service)
             return answer
 
         try:
@@ -216,6 +216,19 @@ class Work:
             answered.set()
         if not settled:
             self.places.give_back(request, number)
+
+
+def _verdict_of_response(response: Response) -> _Verdict:
+    if response.status >= 400 and (response.headers["Rootfence-Outcome"] != "refused" or response.redirected):
+        return "unsettled"
+    # The answer at the end of a redirect does not say whether the write before it was a replay.
+    return "replayed" if response.headers["Rootfence-Replayed"] or response.redirected else "new"
+
+
+def _verdict_of_receipt(receipt: Receipt) -> _Verdict:
+    if receipt.outcome not in ("committed", "declined", "refused", "read"):
+        return "unsettled"
+    return "replayed" if receipt.replayed else "new"
 
 
 def _divergence() -> Error:

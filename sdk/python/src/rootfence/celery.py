@@ -23,6 +23,8 @@ __all__ = ["fenced_task"]
 _HEADER = "rootfence"
 # A worker adds this to say whose the header is, since a task may pass its headers on.
 _OWNER = "rootfence_owner"
+# The task was sent after an edit of a graph's state, and so may differ from an earlier task with its carrier.
+_EDITED = "rootfence_edited"
 _MUTABLE = ("args", "kwargs", "headers", "chain", "callbacks", "errbacks")
 _SUCCEEDED = ("succeeded",)
 _MIN_SECRET = 32
@@ -72,6 +74,7 @@ class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
         if request.called_directly or request.get("rootfence_phase") or (request.is_eager and not _sealed(request)):
             return super().__call__(*args, **kwargs)
         work = self._work(self._open(_sealed(request)))
+        work.is_edited = _is_edited(request)
         work.branch.tree.is_retry = bool(request.retries or (request.delivery_info or {}).get("redelivered"))
         request.headers[_OWNER] = _owner(self.name, request.as_execution_options())
         # The task may change what it was given, and a suspension must send it again as it came.
@@ -126,6 +129,9 @@ class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
         own = _owner(self.name, options)
         if headers.pop(_OWNER, own) != own or _HEADER not in headers:
             headers[_HEADER] = self._seals.encrypt(self._new_carrier().encode()).decode()
+            work = entered_work()
+            if (work and work.is_edited) or (not work and sender and _is_edited(sender.request)):
+                headers[_EDITED] = True
         return {**options, "headers": headers}
 
     def _new_carrier(self) -> str:
@@ -176,6 +182,10 @@ def _sealed(request: Context) -> str | None:
     return (request.headers or {}).get(_HEADER)
 
 
+def _is_edited(request: Context) -> bool:
+    return _EDITED in (request.headers or {})
+
+
 def _owner(name: str, options: Mapping[str, Any]) -> str:
     """A task that replaces another has the same id."""
     return digest(name, str(options.get("task_id")), options.get("replaced_task_nesting") or 0)
@@ -203,7 +213,9 @@ def _with_carriers(canvas: Mapping[str, Any]) -> tuple[dict[str, Any], bool]:
         return {**canvas, "kwargs": {**canvas["kwargs"], "tasks": _each_with_carriers(canvas["kwargs"]["tasks"])}}, True
     if kind == "chord":
         return dict(canvas), True
-    if task := _fenced_named(canvas["task"]):
+    # Celery gives every application a twin of each task, with that application's base class.
+    task = getattr(canvas, "_type", None) or _fenced_named(canvas["task"])
+    if isinstance(task, _FencedTask):
         if work := entered_work():
             # Celery swallows a signal's error, and would send the plain task at each beginning of a suspended job.
             work.branch.tree.when_suspended = "wait"
@@ -226,11 +238,11 @@ def _each_with_carriers(canvases: Any) -> list[dict[str, Any]]:
     return [_with_carriers(canvas)[0] for canvas in ([canvases] if isinstance(canvases, Mapping) else canvases)]
 
 
-def _pass_over_plain_task(sender: str, body: object, **_: object) -> None:
+def _pass_over_plain_task(sender: str, body: object, headers: Mapping[str, object], **_: object) -> None:
     """A plain task has no token, so the fenced tasks that follow it get their carriers when it is sent."""
     previous = current_app.current_worker_task
     has_token = entered_work() or (isinstance(previous, _FencedTask) and _sealed(previous.request))
-    if not has_token or not isinstance(body, tuple) or _fenced_named(sender):
+    if not has_token or not isinstance(body, tuple) or (_HEADER in headers and _fenced_named(sender)):
         return
     later = body[2]
     if later["callbacks"]:
