@@ -14,7 +14,7 @@ import (
 
 // A root knows every ancestor of each carrier in its manifest, so a stop finds its descendants without asking another
 // shard. The manifest has the parents of its own carriers, and a rebind brings the rest of the line along.
-// A rebind from before version 7 brought only the parent, so such a line may be broken.
+// A rebind from before version 7 brought only the parent, so such a line may be broken, and tracing.go mends it.
 
 // kinship is what a root knows of whether a carrier descends from some others.
 type kinship uint8
@@ -34,6 +34,8 @@ type ancestry struct {
 	brought []*pb.Descent
 	// stepsOnly is the rule of entries before version 7: of the adopted carriers, only a step has a parent.
 	stepsOnly bool
+	// gaps, if set, gathers the carriers of other birth roots at which a trace broke off.
+	gaps *[]ident.Carrier
 }
 
 func (m *machine) ancestryOf(root ident.Root) ancestry {
@@ -81,7 +83,7 @@ func (a ancestry) follows(adoption *pb.Adoption) bool {
 // line that it has walked, so a whole manifest takes linear time.
 func (a ancestry) tracer(wanted func(ident.Carrier) bool) func(ident.Carrier) kinship {
 	// It remembers only parents, since most carriers have no child, and a stop traces the whole manifest.
-	parents := map[ident.Carrier]kinship{}
+	traced := map[ident.Carrier]kinship{}
 	var trace func(ident.Carrier) kinship
 	trace = func(carrier ident.Carrier) kinship {
 		switch {
@@ -92,12 +94,15 @@ func (a ancestry) tracer(wanted func(ident.Carrier) bool) func(ident.Carrier) ki
 		}
 		parent, known := a.parentOf(carrier)
 		if !known {
+			if a.gaps != nil && carrier.Birth != a.root {
+				*a.gaps = append(*a.gaps, carrier)
+			}
 			return untraced
 		}
-		found, seen := parents[parent]
+		found, seen := traced[parent]
 		if !seen {
 			found = trace(parent)
-			parents[parent] = found
+			traced[parent] = found
 		}
 		return found
 	}
@@ -105,8 +110,7 @@ func (a ancestry) tracer(wanted func(ident.Carrier) bool) func(ident.Carrier) ki
 }
 
 // family returns the carrier, and all that descends from it in the manifest, however they came there.
-// known has carriers that another root has found to descend from it.
-func (a ancestry) family(named ident.Carrier, known *pb.CarrierSet) *pb.CarrierSet {
+func (a ancestry) family(named ident.Carrier) *pb.CarrierSet {
 	listed := make([]ident.Carrier, 0, a.born.Len()+len(a.record.Adopted))
 	for ordinal := range manifest.Numbered(a.born.Data(), a.record.Sealed) {
 		listed = append(listed, ident.Carrier{Birth: a.root, Ordinal: ordinal})
@@ -114,19 +118,31 @@ func (a ancestry) family(named ident.Carrier, known *pb.CarrierSet) *pb.CarrierS
 	for _, adoption := range a.record.Adopted {
 		listed = append(listed, ident.CarrierFromKey(adoption.Carrier))
 	}
-	trace := a.tracer(func(c ident.Carrier) bool { return c == named || known.Has(c) })
+	trace := a.tracer(func(c ident.Carrier) bool { return c == named })
 	return pb.SetOf(slices.DeleteFunc(listed, func(c ident.Carrier) bool { return trace(c) != descends })...)
 }
 
-// familyForHolders returns what the carrier's birth root must tell its holders at a stop, or nil. That mends the lines
-// which rebinds from before version 7 left broken, as far as they run through the birth root's manifest.
-func (m *machine) familyForHolders(named ident.Carrier) *pb.CarrierSet {
-	birth := m.peek(named.Birth)
-	if m.version < topology.SeventhVersion || birth.Version >= uint32(topology.SeventhVersion) ||
-		len(holdingOf(birth, named.Ordinal).GetHolders()) == 0 {
+// tracerToLineOf looks for the named carrier or one of its ancestors. What lies beyond those cannot matter to its stop.
+func (a ancestry) tracerToLineOf(named ident.Carrier) func(ident.Carrier) kinship {
+	line := map[ident.Carrier]bool{}
+	for c, known := named, true; known && c.Ordinal != 0; c, known = a.parentOf(c) {
+		line[c] = true
+	}
+	return a.tracer(func(c ident.Carrier) bool { return line[c] })
+}
+
+// gapsAround returns the gaps behind which the named carrier may have more descendants than its known family.
+func (a ancestry) gapsAround(named ident.Carrier, family *pb.CarrierSet) (gaps []ident.Carrier) {
+	mayHaveLeft := func(c ident.Carrier) bool { return c.Birth != a.root || holdingOf(a.record, c.Ordinal) != nil }
+	if a.stepsOnly || !slices.ContainsFunc(slices.Collect(family.All()), mayHaveLeft) {
 		return nil
 	}
-	return m.ancestryOf(named.Birth).family(named, nil)
+	a.gaps = &gaps
+	trace := a.tracerToLineOf(named)
+	for _, adoption := range a.record.Adopted {
+		trace(ident.CarrierFromKey(adoption.Carrier))
+	}
+	return gaps
 }
 
 // mayHaveSpared reports an adopted carrier that no stop has taken, although it descends from the named carrier or
@@ -136,42 +152,68 @@ func (a ancestry) mayHaveSpared(named ident.Carrier) bool {
 		return false // None of its family ever had another root.
 	}
 	a.stepsOnly = false
-	ownLine := map[ident.Carrier]bool{}
-	for c, known := named, true; known && c.Ordinal != 0; c, known = a.parentOf(c) {
-		ownLine[c] = true
-	}
 	trace := a.tracer(func(c ident.Carrier) bool { return c == named })
-	meetsOwnLine := a.tracer(func(c ident.Carrier) bool { return ownLine[c] })
+	meetsOwnLine := a.tracerToLineOf(named)
 	return slices.ContainsFunc(a.record.Adopted, func(adoption *pb.Adoption) bool {
 		c := ident.CarrierFromKey(adoption.Carrier)
 		return !a.record.Stopped.Has(c) && (trace(c) == descends || meetsOwnLine(c) == untraced)
 	})
 }
 
-// stoppedFamilies returns a test for the carriers of a rebind that descend from one which the root has stopped.
-func (m *machine) stoppedFamilies(adopt *pb.Adopt) func(*pb.Adoption) bool {
-	root := ident.Root(adopt.Root)
+// stoppedFamilies returns a function that says whether a carrier of a rebind descends from one which the root has
+// stopped. It adds to gaps what it lacks to tell.
+func (m *machine) stoppedFamilies(
+	root ident.Root, brought []*pb.Descent, gaps *[]ident.Carrier,
+) func(*pb.Adoption) kinship {
 	if record := m.peek(root); !isLive(record) || record.Stopped == nil {
-		return func(*pb.Adoption) bool { return false }
+		return func(*pb.Adoption) kinship { return unrelated }
 	}
 	a := m.ancestryOf(root)
-	a.brought = adopt.Ancestors
+	a.brought, a.gaps = brought, gaps
 	trace := a.tracer(a.record.Stopped.Has)
-	return func(adoption *pb.Adoption) bool {
-		return a.follows(adoption) && trace(ident.CarrierFromKey(adoption.Parent)) == descends
+	onlySeals := all(a.record.Stops, (*pb.StopRef).GetSeal)
+	return func(adoption *pb.Adoption) kinship {
+		if !a.follows(adoption) {
+			return unrelated
+		}
+		found := trace(ident.CarrierFromKey(adoption.Parent))
+		// A step goes only where its parent has been let in, and a seal takes no carrier with descendants elsewhere.
+		if found == untraced && (isStepSpec(adoption.Spec) || onlySeals) {
+			return unrelated
+		}
+		return found
 	}
 }
 
-// newAncestors returns those of a rebind's ancestors that the root does not know.
-func newAncestors(adopt *pb.Adopt, record *pb.RootRecord) []*pb.Descent {
-	return slices.DeleteFunc(slices.Clone(adopt.Ancestors), func(d *pb.Descent) bool {
+// gapsOfRebind finds those that may hide a stopped ancestor of a carrier that the root does not list yet.
+func (m *machine) gapsOfRebind(adopt *pb.Adopt) gapFinder {
+	root := ident.Root(adopt.Root)
+	return func(brought []*pb.Descent) (gaps []ident.Carrier) {
+		kinshipOf, matters := m.stoppedFamilies(root, brought, &gaps), false
+		for _, adoption := range adopt.Carriers {
+			if kinshipOf(adoption) == untraced {
+				_, listed := findAdoption(m.peek(root), adoption.Carrier)
+				matters = matters || !listed
+			}
+		}
+		if !matters {
+			return nil
+		}
+		return gaps
+	}
+}
+
+// newAncestors returns those of the brought ancestors that the root does not know.
+func newAncestors(brought []*pb.Descent, record *pb.RootRecord) []*pb.Descent {
+	return slices.DeleteFunc(slices.Clone(brought), func(d *pb.Descent) bool {
 		_, adopted := findAdoption(record, d.Carrier)
 		return adopted || findDescent(record.Ancestors, d.Carrier) != nil
 	})
 }
 
-func keepAncestors(adopt *pb.Adopt, record *pb.RootRecord) {
-	if added := newAncestors(adopt, record); len(added) > 0 {
+func keepAncestors(brought []*pb.Descent, record *pb.RootRecord) {
+	added := newAncestors(brought, record)
+	if len(added) > 0 && len(record.Ancestors)+len(added) <= limits.AncestorsPerRoot {
 		record.Ancestors = append(record.Ancestors, added...)
 		slices.SortFunc(record.Ancestors, compareDescents)
 	}
@@ -180,7 +222,7 @@ func keepAncestors(adopt *pb.Adopt, record *pb.RootRecord) {
 // broughtAncestors gathers what a rebind tells the new root of its carriers' ancestors.
 type broughtAncestors struct {
 	to      ident.Root
-	parents map[ident.Carrier]ident.Carrier
+	parents parents
 }
 
 // add takes the line of a carrier that was born under the ancestry's root. The new root knows the ancestors of its
@@ -196,12 +238,9 @@ func (b *broughtAncestors) add(carrier ident.Carrier, home ancestry) {
 	}
 }
 
-func (b *broughtAncestors) sorted() (ancestors []*pb.Descent) {
-	for ancestor, parent := range b.parents {
-		ancestors = append(ancestors, &pb.Descent{Carrier: ancestor.Key(), Parent: parent.Key()})
-	}
-	slices.SortFunc(ancestors, compareDescents)
-	return ancestors
+func errUntraced(root ident.Root, carrier ident.Carrier) error {
+	return reason.Unavailable.Errorf("root %q cannot tell yet whether it has stopped an ancestor of carrier %s, since "+
+		"a shard or the archive does not answer; try again, or rebind to a root with no stops", root.Name(), carrier)
 }
 
 func errTooManyAncestors(root ident.Root) error {

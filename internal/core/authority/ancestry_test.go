@@ -9,6 +9,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -65,6 +66,58 @@ func TestAStopTakesAMovedFamilyOrSaysThatItMayHaveSparedSome(t *testing.T) {
 			}
 		})
 	}
+}
+
+// deafToInspect is a leader whose reads of other roots fail.
+type deafToInspect struct{ *shard }
+
+func (d deafToInspect) Call(to topology.GroupID, request proto.Message, o replica.CallOptions, done replica.Reply) {
+	if _, reads := request.(*pb.Inspect); reads {
+		d.Read(func() { done(nil, reason.Unavailable.Errorf("it is down")) })
+	} else {
+		d.shard.Call(to, request, o, done)
+	}
+}
+
+func TestAStopThatCannotTraceALineIsPartialUntilALaterLeaderCan(t *testing.T) {
+	g := newRig(t)
+	g.version = topology.SixthVersion
+	first, aside, next := g.root(issuer, "first", 0), g.root(issuer, "aside", 0), g.root(issuer, "next", 1)
+	named := g.child(itself(first), "named")
+	stranger := g.child(g.child(itself(first), "other"), "stranger")
+	agent := g.child(named, "agent")
+	g.want(g.rebind(issuer, agent, aside), "")
+	helper := g.child(agent, "helper")
+	payer := g.child(helper, "payer")
+	late := g.child(g.child(agent, "second helper"), "late")
+	for _, carrier := range []ident.Carrier{named, payer, stranger} {
+		g.want(g.rebind(issuer, carrier, next), "")
+	}
+	g.want(g.rebind(issuer, late, g.root(issuer, "far", 0)), "")
+	g.version = topology.SeventhVersion
+	g.restart()
+	leader := g.shardOf(next)
+	leader.role.(*role).genealogist.loop = &loop{leader: deafToInspect{leader}}
+	isPartial := func() bool {
+		reply, err := g.ask(next, stopRequest(next, named))
+		g.want(err, "")
+		return reply.(*pb.StopState).Partial
+	}
+	for range 2 {
+		if !isPartial() || !g.hasStopped(next, named) || len(leader.machine.peek(next).Stops) != 1 {
+			t.Fatal("want one partial stop that cuts the named carrier")
+		}
+	}
+	newcomer := g.child(late, "newcomer")
+	g.want(g.rebind(issuer, newcomer, next), reason.Unavailable)
+
+	g.restart()
+	g.now += 2 * retracePause
+	g.root(issuer, "any", 1)
+	if !g.hasStopped(next, payer) || g.hasStopped(next, stranger) || isPartial() {
+		t.Error("the next leader should have stopped the descendant, and no stranger, without being asked")
+	}
+	g.want(g.rebind(issuer, newcomer, next), reason.Revoked)
 }
 
 func TestARootRefusesAncestorsThatItCannotKeep(t *testing.T) {

@@ -125,7 +125,7 @@ func (m *machine) adopt(a *pb.Adopt, timeMs int64) []error {
 		}
 	}
 	if grew {
-		keepAncestors(a, record)
+		keepAncestors(a.Ancestors, record)
 		m.save(root, record)
 	}
 	return errs
@@ -133,8 +133,9 @@ func (m *machine) adopt(a *pb.Adopt, timeMs int64) []error {
 
 // adoptionCheck returns a function that reports whether one of a rebind's carriers is to be added to the manifest.
 func (m *machine) adoptionCheck(adopt *pb.Adopt, record *pb.RootRecord) func(*pb.Adoption) (missing bool, err error) {
-	root, isOfStoppedFamily := ident.Root(adopt.Root), m.stoppedFamilies(adopt)
-	ancestors := max(len(adopt.Ancestors), len(record.Ancestors)+len(newAncestors(adopt, record)))
+	root := ident.Root(adopt.Root)
+	toStopped := m.stoppedFamilies(root, adopt.Ancestors, nil)
+	ancestors := max(len(adopt.Ancestors), len(record.Ancestors)+len(newAncestors(adopt.Ancestors, record)))
 	return func(a *pb.Adoption) (bool, error) {
 		_, listed := findAdoption(record, a.Carrier)
 		switch {
@@ -142,12 +143,14 @@ func (m *machine) adoptionCheck(adopt *pb.Adopt, record *pb.RootRecord) func(*pb
 			return false, errIsStop(root)
 		case listed, ident.CarrierFromKey(a.Carrier).Birth == root:
 			return false, nil // An earlier try may have got further, so the home shard must decide.
-		case record.Cut != nil, isOfStoppedFamily(a):
+		case record.Cut != nil, toStopped(a) == descends:
 			return false, revokedTarget(root)
 		case isSuspended(record) && !follows(adopt.Tie):
 			return false, errSuspended(root)
 		case ancestors > limits.AncestorsPerRoot:
 			return false, errTooManyAncestors(root)
+		case toStopped(a) == untraced:
+			return false, errUntraced(root, ident.CarrierFromKey(a.Carrier))
 		}
 		err := m.checkFit(root, record, a, adopt.Tie)
 		return err == nil, err

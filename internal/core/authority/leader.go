@@ -27,24 +27,27 @@ type role struct {
 	*loop
 	*machine
 	*batcher
-	clock      *shardClock
-	archivist  *shardarchive.Archivist
-	asker      *asker
-	admitter   *admitter
-	spawner    *spawner
-	rebinder   *rebinder
-	revoker    *revoker
-	releaser   *releaser
-	reporter   *reporter
-	links      *links
-	notary     *notary
-	amendables *amendables
-	announcer  *announcer
-	expirer    *expirer
-	signaler   *signaler
-	sealer     *sealer
-	stopOrders *stopOrders
-	stopTurns  stopTurns
+	clock       *shardClock
+	archivist   *shardarchive.Archivist
+	asker       *asker
+	admitter    *admitter
+	spawner     *spawner
+	rebinder    *rebinder
+	revoker     *revoker
+	releaser    *releaser
+	reporter    *reporter
+	links       *links
+	notary      *notary
+	amendables  *amendables
+	announcer   *announcer
+	expirer     *expirer
+	signaler    *signaler
+	sealer      *sealer
+	stopOrders  *stopOrders
+	stopTurns   stopTurns
+	genealogist *genealogist
+	// completing has the keys of the partial stops that are being traced again.
+	completing map[string]bool
 	// reserveSpent is the weight of the stops since the last one that found enough room.
 	reserveSpent int
 }
@@ -57,15 +60,16 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 	r.batcher = newBatcher(leader, func(root ident.Root) { r.revoker.begin(root, false) })
 	r.clock = &shardClock{leader: leader, zero: leader.Now() - time.Duration(m.loggedClockMs())*time.Millisecond}
 	r.archivist = m.mover.Lead(m.config.Archive, m.group, leader, archivingLeader{r})
-	r.stopOrders = &stopOrders{
-		loop: r.loop, records: m, familyFor: m.familyForHolders, passing: map[ident.Carrier]bool{},
-	}
+	r.stopOrders = &stopOrders{loop: r.loop, records: m, passing: map[ident.Carrier]bool{}}
+	r.genealogist = &genealogist{loop: r.loop, reading: map[ident.Root][]func(parents){}}
+	r.completing = map[string]bool{}
 	r.stopTurns = stopTurns{window: window{limit: maxStopsWeight}, waiting: map[ident.Root][]windowed{}}
 	r.wireLiveJobs()
 	r.wireRevokeJobs()
 	r.wireEvidenceJobs()
 	r.revoker.resume()
 	r.stopOrders.resume(m.ordered)
+	r.completeStops()
 	r.announcer.keepTicking()
 	r.after(0, func() { r.loadLiveRoots("") })
 	return r
@@ -85,7 +89,8 @@ func (r *role) wireLiveJobs() {
 		loop: l, spawnState: m, birthSubmitter: b, stateAsker: r.asker, manifests: m.manifests, mover: m.mover,
 	}
 	r.rebinder = &rebinder{
-		loop: l, rebindState: m, submitter: b, cutForecast: b, manifests: m.manifests, links: r.links,
+		genealogist: r.genealogist,
+		loop:        l, rebindState: m, submitter: b, cutForecast: b, manifests: m.manifests, links: r.links,
 		stateAsker: r.asker,
 	}
 	r.links.rebinder = r.rebinder

@@ -75,14 +75,16 @@ type machine struct {
 	// children maps a rebound parent and a name to a child that was born under another root.
 	children *store.Table[*pb.Child]
 	// ordered has the carriers that a stop has named, until their other roots have let them go.
-	ordered  *store.Table[[]byte]
-	evidence *store.Table[*pb.Evidence]
-	pins     *store.Table[*pb.Pin]
-	routes   *store.Table[*pb.Route]
-	feeds    *feeds
-	expiries *expiries
-	blocks   *blocks.Blocks
-	audit    *audit.Log
+	ordered *store.Table[[]byte]
+	// partialStops has, by root and carrier, the requests that no whole stop or revoke has answered yet.
+	partialStops *store.Table[*pb.StopCarrier]
+	evidence     *store.Table[*pb.Evidence]
+	pins         *store.Table[*pb.Pin]
+	routes       *store.Table[*pb.Route]
+	feeds        *feeds
+	expiries     *expiries
+	blocks       *blocks.Blocks
+	audit        *audit.Log
 	// reserve goes into reserves at each checkpoint.
 	reserve  *pb.Reserve
 	reserves *store.Table[*pb.Reserve]
@@ -138,6 +140,7 @@ func openMachine(config Config, group *topology.Group, state store.Reader) *mach
 		observed:       openObservedMarks(state),
 		signatures:     openSignatures(state),
 		ordered:        store.NewBytesTable(state, 'j', 0),
+		partialStops:   openRecords[pb.StopCarrier](state, 't', cachedSmallBytes),
 		recalledParts:  store.NewBytesTable(state, 'g', 0),
 	}
 	m.roots.Passing((*pb.RootRecord).IsTombstone)
@@ -160,11 +163,11 @@ type table interface {
 	Checkpoint() store.Checkpoint
 }
 
-func (m *machine) tables() [21]table {
+func (m *machine) tables() [22]table {
 	return [...]table{
 		m.outbox, m.signals.table, m.observed.table, m.recalledParts, m.sealedNames, m.ordered,
 		m.roots, m.counters, m.unacknowledged, m.pending, m.children, m.evidence, m.pins, m.routes, m.feeds,
-		m.revisions, m.unsigned, m.signing, m.history, m.expiries, m.blocks,
+		m.revisions, m.unsigned, m.signing, m.history, m.expiries, m.blocks, m.partialStops,
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/manifest"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -45,6 +47,7 @@ type rebindState interface {
 	mayUse(c caller, root ident.Root, record *pb.RootRecord) error
 	mayHold(carrier ident.Carrier, birth *pb.RootRecord, root ident.Root) error
 	planAdopt(a *pb.Adopt) (errs []error, writes bool)
+	gapsOfRebind(a *pb.Adopt) gapFinder
 	planHold(command *pb.Hold) (errs []error, writes bool)
 	bornPartitions(carrier ident.Carrier, birth *pb.RootRecord) []uint32
 	adoptedPartitions(a *pb.Adoption) []uint32
@@ -63,8 +66,9 @@ type rebinder struct {
 	submitter
 	cutForecast
 	stateAsker
-	manifests *manifest.Store
-	links     *links
+	manifests   *manifest.Store
+	links       *links
+	genealogist *genealogist
 	// rebinding counts the carriers of the rebinds under way.
 	rebinding int
 	adoptions perShard[adoptionQueue]
@@ -258,12 +262,12 @@ func (r *rebinder) ancestorsFor(adopt *pb.Adopt) []*pb.Descent {
 	if follows(adopt.Tie) || r.leader.Version() < topology.SeventhVersion {
 		return nil
 	}
-	brought := broughtAncestors{to: viewRoot(adopt.Root), parents: map[ident.Carrier]ident.Carrier{}}
+	brought := broughtAncestors{to: viewRoot(adopt.Root), parents: parents{}}
 	for _, adoption := range adopt.Carriers {
 		carrier := ident.CarrierFromKey(adoption.Carrier)
 		brought.add(carrier, r.ancestryOf(carrier.Birth))
 	}
-	return brought.sorted()
+	return brought.parents.sorted()
 }
 
 // checkRebind refuses what step 2 is sure to refuse, which would only clutter the new root's manifest.
@@ -298,21 +302,30 @@ func adoptionOf(carrier ident.Carrier, birth *pb.RootRecord, e manifest.Entry) *
 func (r *rebinder) takeAdopts(request *pb.Adopts, reply replica.Answer[*pb.CarrierResultsList]) {
 	gather := gatherResults(len(request.Adopts), reply)
 	for i, a := range request.Adopts {
-		answer := func(errs []error) { gather(i, carrierResults(errs)) }
-		done := func(errs []error) { r.awaitSuspension(a, errs, answer) }
-		err := r.checkTie(a.Tie)
-		if len(a.Ancestors) > 0 {
-			err = r.checkVersion(topology.SeventhVersion)
-		}
-		if err != nil {
-			done(slices.Repeat([]error{err}, len(a.Carriers)))
-			continue
-		}
-		decide(r.loop, func() ([]error, bool) { return r.planAdopt(a) }, done, func() {
-			entry := &pb.ShardEntry{Command: &pb.ShardEntry_Adopt{Adopt: a}}
-			r.submit(entry, sizeOf(a), adoptionDelay, func(res result) { done(res.carrierErrors) })
+		r.genealogist.mend(a.Ancestors, r.gapsOfRebind(a), func(ancestors []*pb.Descent) {
+			if len(ancestors) > len(a.Ancestors) {
+				a = proto.CloneOf(a)
+				a.Ancestors = ancestors
+			}
+			r.takeAdopt(a, func(errs []error) { gather(i, carrierResults(errs)) })
 		})
 	}
+}
+
+func (r *rebinder) takeAdopt(a *pb.Adopt, answer func(errs []error)) {
+	done := func(errs []error) { r.awaitSuspension(a, errs, answer) }
+	err := r.checkTie(a.Tie)
+	if len(a.Ancestors) > 0 {
+		err = r.checkVersion(topology.SeventhVersion)
+	}
+	if err != nil {
+		done(slices.Repeat([]error{err}, len(a.Carriers)))
+		return
+	}
+	decide(r.loop, func() ([]error, bool) { return r.planAdopt(a) }, done, func() {
+		entry := &pb.ShardEntry{Command: &pb.ShardEntry_Adopt{Adopt: a}}
+		r.submit(entry, sizeOf(a), adoptionDelay, func(res result) { done(res.carrierErrors) })
+	})
 }
 
 func (r *rebinder) proposeHold(b *rebind) {

@@ -175,7 +175,7 @@ func (p *past) take(note archive.Note) error {
 		err := proto.Unmarshal(note.Value, record)
 		if u == nil {
 			u = &unfinished{}
-			if stop := record.Stop; stop != nil && !stop.IsSeal() {
+			if stop := record.Stop; stop != nil && !stop.IsSeal() && !stop.Partial {
 				p.stops[ident.Root(stop.Root)] = append(p.stops[ident.Root(stop.Root)], notedStop{root, u})
 			}
 		}

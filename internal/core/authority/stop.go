@@ -57,10 +57,10 @@ func firstStop(stops []*pb.StopRef, carrier ident.Carrier) ident.Root {
 	return ""
 }
 
-// operatorsStop is firstStop without the seals.
+// operatorsStop is firstStop without the seals and the partial stops.
 func operatorsStop(stops []*pb.StopRef, carrier ident.Carrier) ident.Root {
 	for _, stop := range stops {
-		if !stop.Seal && stop.Carriers.Has(carrier) {
+		if !stop.Partial && !stop.Seal && stop.Carriers.Has(carrier) {
 			return viewRoot(stop.Id)
 		}
 	}
@@ -164,6 +164,8 @@ func (m *machine) planStop(s *pb.StopCarrier) (_ result, writes bool) {
 	switch isNew := m.answerToStop(root, carrier) == ""; {
 	case len(s.AllowedRoots) > 0 && !all(m.otherRoots(root, carrier), isAllowed):
 		return result{refusal: reason.Unavailable.Errorf("carrier %s was rebound meanwhile; try again", carrier)}, false
+	case m.isPartial(s):
+		return result{}, len(m.gapsOfStop(s)(s.Ancestors)) == 0
 	case isNew && root == carrier.Birth && proto.Size(&pb.RootRecord{Stops: m.peek(root).Stops}) > maxStopsBytes:
 		return result{refusal: reason.TooLarge.Errorf("%s has no room for more stops; revoke the root", root)}, false
 	default:
@@ -182,13 +184,24 @@ func (m *machine) stop(s *pb.StopCarrier, entry replica.Entry, timeMs int64) res
 			m.ordered.Put(string(s.Carrier), member)
 		}
 	}
+	order := s.Order
+	if m.isPartial(s) {
+		order = m.partialStops.Get(partialKey(s)).Order
+		m.partialStops.Delete(partialKey(s))
+	}
 	if m.answerToStop(root, carrier) != "" {
 		return result{}
 	}
-	id := m.drawStopID("stop-", root, carrier, timeMs)
-	m.note(timeMs, s.Order.Actor, "stop", carrier.String(), fmt.Sprintf("under %s, as %s", root, id))
-	family := m.ancestryOf(root).family(carrier, s.Family)
-	return m.addStop(id, m.namedStop(root, carrier), family, s.Order, entry, timeMs)
+	id, of := m.drawStopID("stop-", root, carrier, timeMs), m.namedStop(root, carrier)
+	m.note(timeMs, order.Actor, "stop", carrier.String(), fmt.Sprintf("under %s, as %s", root, id))
+	family, gaps := m.familyToStop(s, s.Ancestors)
+	if of.Partial = len(gaps) > 0; of.Partial {
+		m.partialStops.Put(partialKey(s), &pb.StopCarrier{Root: s.Root, Carrier: s.Carrier, Order: order})
+	}
+	record := m.root(root)
+	keepAncestors(s.Ancestors, record)
+	m.save(root, record)
+	return m.addStop(id, of, family, order, entry, timeMs)
 }
 
 func (m *machine) namedStop(root ident.Root, carrier ident.Carrier) *pb.StopRecord {
@@ -208,7 +221,8 @@ func (m *machine) addStop(
 	stop, born := m.draftStop(of, members)
 	record := m.root(root)
 	record.Stopped = record.Stopped.With(slices.Collect(members.All())...)
-	record.Stops = append(slices.Clip(record.Stops), &pb.StopRef{Id: []byte(id), Carriers: members, Seal: of.IsSeal()})
+	ref := &pb.StopRef{Id: []byte(id), Carriers: members, Seal: of.IsSeal(), Partial: of.Partial}
+	record.Stops = append(slices.Clip(record.Stops), ref)
 	m.save(root, record)
 	m.noteEnding(root, record)
 
@@ -288,12 +302,27 @@ func (r *role) takeStop(s *pb.StopCarrier, reply replica.Answer[*pb.StopState]) 
 	case root == carrier.Birth && r.stopTurns.isFull(root):
 		reply(nil, errTooManyStops)
 	default:
-		weight := 1 + r.manifests.Get(root, record).Len() + len(record.Adopted) + len(record.Stops)
-		r.stopTurns.admit(root, weight, func(leave func()) {
-			// A stop may be refused at once, and the next turn must not begin inside this one.
-			r.decideStop(s, reply, func() { r.after(0, leave) })
+		r.inTurn(root, func(leave func()) {
+			if len(r.gapsOfStop(s)(s.Ancestors)) == 0 {
+				r.decideStop(s, reply, leave)
+				return
+			}
+			leave()
+			r.traceBriefly(s, func(s *pb.StopCarrier) {
+				r.inTurn(root, func(leave func()) { r.decideStop(s, reply, leave) })
+			})
 		})
 	}
+}
+
+// inTurn starts work that reads the root's whole manifest.
+func (r *role) inTurn(root ident.Root, start func(leave func())) {
+	weight := 1
+	if record := r.peek(root); isLive(record) {
+		weight += r.manifests.Get(root, record).Len() + len(record.Adopted) + len(record.Stops)
+	}
+	// A stop may be refused at once, and the next turn must not begin inside this one.
+	r.stopTurns.admit(root, weight, func(leave func()) { start(func() { r.after(0, leave) }) })
 }
 
 // decideStop calls decided once, when the stop has been made, found or refused.
@@ -307,12 +336,17 @@ func (r *role) decideStop(s *pb.StopCarrier, reply replica.Answer[*pb.StopState]
 		}
 		state := &pb.StopState{OtherRoots: r.otherRoots(root, carrier)}
 		if root == carrier.Birth {
-			state.Abandoned, state.Family = r.holding(carrier).GetAbandoned(), r.familyForHolders(carrier)
+			state.Abandoned = r.holding(carrier).GetAbandoned()
 			r.stopOrders.passOn(carrier)
 		}
 		answer := r.answerToStop(root, carrier)
+		if state.Partial = answer == "" && r.isPartial(s); state.Partial {
+			answer = firstStop(r.peek(root).Stops, carrier)
+			r.completeStop(s)
+		}
 		if answer == "" { // It is a dry run.
-			stop, born := r.draftStop(r.namedStop(root, carrier), r.ancestryOf(root).family(carrier, s.Family))
+			family, _ := r.familyToStop(s, s.Ancestors)
+			stop, born := r.draftStop(r.namedStop(root, carrier), family)
 			state.Revocation = &apiv1.Revocation{
 				State: "live", Stop: describeStop(stop.Stop), Observed: r.observed.during(stop),
 				Carriers: uint32(len(born) + len(stop.Adopted)), Shared: uint32(len(stop.Adopted)),
@@ -331,7 +365,7 @@ func (r *role) decideStop(s *pb.StopCarrier, reply replica.Answer[*pb.StopState]
 	}
 	decide(r.loop, func() (result, bool) { return r.planStop(s) }, done, func() {
 		needed := topology.SixthVersion
-		if s.Family != nil {
+		if len(s.Ancestors) > 0 {
 			needed = topology.SeventhVersion
 		}
 		if err := r.checkVersion(needed); err != nil {
@@ -354,7 +388,7 @@ func (r *role) takeRoomForStop(carrier ident.Carrier) bool {
 	}
 	weight := cutBytes + limits.Reason
 	if r.answerToStop(root, carrier) == "" {
-		stop, born := r.draftStop(r.namedStop(root, carrier), r.ancestryOf(root).family(carrier, nil))
+		stop, born := r.draftStop(r.namedStop(root, carrier), r.ancestryOf(root).family(carrier))
 		weight += proto.Size(stop) + len(stop.Services)*leafBytes
 		for _, e := range born {
 			weight += e.Weight(root)

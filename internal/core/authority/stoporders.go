@@ -20,7 +20,6 @@ const stopOrderPause = 250 * time.Millisecond
 type stopOrders struct {
 	*loop
 	records
-	familyFor func(named ident.Carrier) *pb.CarrierSet
 	// passing has the carriers whose orders are on their way.
 	passing map[ident.Carrier]bool
 }
@@ -42,9 +41,8 @@ func (r *stopOrders) passOn(carrier ident.Carrier) {
 	}
 	r.passing[carrier] = true
 	var all waitGroup
-	family := r.familyFor(carrier)
 	for _, holder := range h.Holders {
-		r.insist(&pb.StopCarrier{Root: holder, Carrier: carrier.Key(), Order: h.StopOrder, Family: family}, all.add())
+		r.insist(&pb.StopCarrier{Root: holder, Carrier: carrier.Key(), Order: h.StopOrder}, all.add())
 	}
 	all.then(func() { delete(r.passing, carrier) })
 }

@@ -49,7 +49,6 @@ func (a *Server) RevokeCarrier(ctx context.Context, r *apiv1.RevokeCarrierReques
 	if err != nil {
 		return nil, err
 	}
-	request.Family = home.Family
 	states, err := a.stopElsewhere(home, request, until)
 	if err != nil || r.DryRun {
 		return &apiv1.RevokeResponse{Revocations: states}, err
@@ -99,10 +98,10 @@ func (a *Server) rootsWithinReach(ctx context.Context, request *pb.StopCarrier) 
 func (a *Server) stopElsewhere(
 	home *pb.StopState, request *pb.StopCarrier, until time.Time,
 ) ([]*apiv1.Revocation, error) {
-	states := make([]*apiv1.Revocation, len(home.OtherRoots))
+	states, partial := make([]*apiv1.Revocation, len(home.OtherRoots)), make([]bool, len(home.OtherRoots))
 	err := relay.LeastSettled(relay.Concurrently(len(states), func(i int) error {
 		other, err := a.stopUnder(ident.Root(home.OtherRoots[i]), request, until)
-		states[i] = other.GetRevocation()
+		states[i], partial[i] = other.GetRevocation(), other.GetPartial()
 		return err
 	}))
 	if err != nil && !request.DryRun {
@@ -110,6 +109,11 @@ func (a *Server) stopElsewhere(
 			"the carrier is cut under its birth root, and may still act under one that it was rebound to (%s); "+
 				"the stop goes on, so repeat this call to see how far it has come",
 			reason.ToProto(err).Message)
+	}
+	if !request.DryRun && (home.Partial || slices.Contains(partial, true)) {
+		return nil, reason.OutcomeUnknown.Errorf("the carrier is cut, but a descendant that was rebound before " +
+			"cluster version 7 may still act, since a shard or the archive has not given its ancestors; " +
+			"the stop goes on, so repeat this call to see how far it has come, or revoke the carrier's roots")
 	}
 	return slices.Insert(states, 0, home.Revocation), err
 }

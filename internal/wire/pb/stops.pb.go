@@ -320,7 +320,9 @@ type StopRecord struct {
 	// The ordinal that each copied entry has under that root.
 	Ordinals []uint32 `protobuf:"varint,4,rep,packed,name=ordinals,proto3" json:"ordinals,omitempty"`
 	// Under the birth root of the named carrier: its other roots, for a restore. Since version 7.
-	Others        *OtherRoots `protobuf:"bytes,5,opt,name=others,proto3" json:"others,omitempty"`
+	Others *OtherRoots `protobuf:"bytes,5,opt,name=others,proto3" json:"others,omitempty"`
+	// It may lack descendants that the root could not trace. Since version 7.
+	Partial       bool `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +392,13 @@ func (x *StopRecord) GetOthers() *OtherRoots {
 	return nil
 }
 
+func (x *StopRecord) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 // A carrier and its parent. Since version 7.
 type Descent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -451,7 +460,9 @@ type StopRef struct {
 	// Of a final seal, the root keeps only the carriers that cannot leave, and nothing if there are none.
 	Seal bool `protobuf:"varint,3,opt,name=seal,proto3" json:"seal,omitempty"`
 	// Only among restored stops, for one carrier: as in StopRecord.
-	Others        *OtherRoots `protobuf:"bytes,4,opt,name=others,proto3" json:"others,omitempty"`
+	Others *OtherRoots `protobuf:"bytes,4,opt,name=others,proto3" json:"others,omitempty"`
+	// As in StopRecord.
+	Partial       bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +525,13 @@ func (x *StopRef) GetOthers() *OtherRoots {
 	return nil
 }
 
+func (x *StopRef) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 // To the root's shard. The carrier's birth root is asked first. Reply: StopState.
 type StopCarrier struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -524,8 +542,8 @@ type StopCarrier struct {
 	DryRun  bool                   `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// If set, the stop is refused should the carrier have had any other root.
 	AllowedRoots [][]byte `protobuf:"bytes,6,rep,name=allowed_roots,json=allowedRoots,proto3" json:"allowed_roots,omitempty"`
-	// As in StopState. Since version 7.
-	Family        *CarrierSet `protobuf:"bytes,7,opt,name=family,proto3" json:"family,omitempty"`
+	// In an entry: ancestors of the root's adopted carriers that its leader has looked up, ascending. Since version 7.
+	Ancestors     []*Descent `protobuf:"bytes,8,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,9 +620,9 @@ func (x *StopCarrier) GetAllowedRoots() [][]byte {
 	return nil
 }
 
-func (x *StopCarrier) GetFamily() *CarrierSet {
+func (x *StopCarrier) GetAncestors() []*Descent {
 	if x != nil {
-		return x.Family
+		return x.Ancestors
 	}
 	return nil
 }
@@ -669,9 +687,8 @@ type StopState struct {
 	OtherRoots [][]byte `protobuf:"bytes,2,rep,name=other_roots,json=otherRoots,proto3" json:"other_roots,omitempty"`
 	// From the birth root: a call of the carrier may still land, perhaps under a root that a restore has forgotten.
 	Abandoned bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
-	// From a birth root that began before version 7: the carrier and its descendants there, which the other roots may
-	// be unable to trace.
-	Family        *CarrierSet `protobuf:"bytes,4,opt,name=family,proto3" json:"family,omitempty"`
+	// The revocation is that of a partial stop, as in StopRecord.
+	Partial       bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,11 +744,11 @@ func (x *StopState) GetAbandoned() bool {
 	return false
 }
 
-func (x *StopState) GetFamily() *CarrierSet {
+func (x *StopState) GetPartial() bool {
 	if x != nil {
-		return x.Family
+		return x.Partial
 	}
-	return nil
+	return false
 }
 
 // To the root's shard, from one who has shown the carrier's token. Reply: OtherRoots.
@@ -854,41 +871,43 @@ const file_rootfence_internal_v1_stops_proto_rawDesc = "" +
 	"\x05reach\x18\x04 \x01(\x04R\x05reach\"C\n" +
 	"\bSealLink\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12'\n" +
-	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"\xa5\x01\n" +
+	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"\xbf\x01\n" +
 	"\n" +
 	"StopRecord\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
 	"\acarrier\x18\x02 \x01(\fR\acarrier\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
 	"\bordinals\x18\x04 \x03(\rR\bordinals\x129\n" +
-	"\x06others\x18\x05 \x01(\v2!.rootfence.internal.v1.OtherRootsR\x06others\";\n" +
+	"\x06others\x18\x05 \x01(\v2!.rootfence.internal.v1.OtherRootsR\x06others\x12\x18\n" +
+	"\apartial\x18\x06 \x01(\bR\apartial\";\n" +
 	"\aDescent\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x16\n" +
-	"\x06parent\x18\x02 \x01(\fR\x06parent\"\xa7\x01\n" +
+	"\x06parent\x18\x02 \x01(\fR\x06parent\"\xc1\x01\n" +
 	"\aStopRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12=\n" +
 	"\bcarriers\x18\x02 \x01(\v2!.rootfence.internal.v1.CarrierSetR\bcarriers\x12\x12\n" +
 	"\x04seal\x18\x03 \x01(\bR\x04seal\x129\n" +
-	"\x06others\x18\x04 \x01(\v2!.rootfence.internal.v1.OtherRootsR\x06others\"\x85\x02\n" +
+	"\x06others\x18\x04 \x01(\v2!.rootfence.internal.v1.OtherRootsR\x06others\x12\x18\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"\x8e\x02\n" +
 	"\vStopCarrier\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
 	"\acarrier\x18\x02 \x01(\fR\acarrier\x126\n" +
 	"\x05order\x18\x03 \x01(\v2 .rootfence.internal.v1.StopOrderR\x05order\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12#\n" +
-	"\rallowed_roots\x18\x06 \x03(\fR\fallowedRoots\x129\n" +
-	"\x06family\x18\a \x01(\v2!.rootfence.internal.v1.CarrierSetR\x06family\"9\n" +
+	"\rallowed_roots\x18\x06 \x03(\fR\fallowedRoots\x12<\n" +
+	"\tancestors\x18\b \x03(\v2\x1e.rootfence.internal.v1.DescentR\tancestorsJ\x04\b\a\x10\b\"9\n" +
 	"\tStopOrder\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xbf\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa4\x01\n" +
 	"\tStopState\x128\n" +
 	"\n" +
 	"revocation\x18\x01 \x01(\v2\x18.rootfence.v1.RevocationR\n" +
 	"revocation\x12\x1f\n" +
 	"\vother_roots\x18\x02 \x03(\fR\n" +
 	"otherRoots\x12\x1c\n" +
-	"\tabandoned\x18\x03 \x01(\bR\tabandoned\x129\n" +
-	"\x06family\x18\x04 \x01(\v2!.rootfence.internal.v1.CarrierSetR\x06family\"=\n" +
+	"\tabandoned\x18\x03 \x01(\bR\tabandoned\x12\x18\n" +
+	"\apartial\x18\x05 \x01(\bR\apartialJ\x04\b\x04\x10\x05\"=\n" +
 	"\rFinishCarrier\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
 	"\acarrier\x18\x02 \x01(\fR\acarrier\"\"\n" +
@@ -932,14 +951,13 @@ var file_rootfence_internal_v1_stops_proto_depIdxs = []int32{
 	0,  // 3: rootfence.internal.v1.StopRef.carriers:type_name -> rootfence.internal.v1.CarrierSet
 	12, // 4: rootfence.internal.v1.StopRef.others:type_name -> rootfence.internal.v1.OtherRoots
 	9,  // 5: rootfence.internal.v1.StopCarrier.order:type_name -> rootfence.internal.v1.StopOrder
-	0,  // 6: rootfence.internal.v1.StopCarrier.family:type_name -> rootfence.internal.v1.CarrierSet
+	6,  // 6: rootfence.internal.v1.StopCarrier.ancestors:type_name -> rootfence.internal.v1.Descent
 	13, // 7: rootfence.internal.v1.StopState.revocation:type_name -> rootfence.v1.Revocation
-	0,  // 8: rootfence.internal.v1.StopState.family:type_name -> rootfence.internal.v1.CarrierSet
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_stops_proto_init() }

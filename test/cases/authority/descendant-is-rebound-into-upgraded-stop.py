@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Under 0.6.0 a planner's grandchild is rebound to `side`. After the upgrade the planner moves to `next` and is stopped.
 The grandchild's new child must then not be rebound to `next`. --control makes the first rebind after the upgrade."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """As upgraded-stop-spares-moved-grandchild.py, but the descendant and its parent were born under a root that the
 planner never had. It needs $ROOTFENCE_0_6."""
 

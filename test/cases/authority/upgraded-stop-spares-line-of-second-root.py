@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Under 0.6.0 a planner moves from `first` to `second`, and has a child and a grandchild there. It then moves to `third`
 with the grandchild. After the upgrade the planner is stopped while the grandchild has a call open under `third`. The
 planner has had all three roots. --control makes the last move after the upgrade."""

@@ -10,7 +10,7 @@ var stopMutants = []mutant{
 	}},
 	{"stop-leaves-adopted-children", []edit{{shard + "ancestry.go", "!a.stepsOnly || ", ""}}},
 	{"rebind-brings-no-ancestors", []edit{{shard + "rebind.go", "adopt.Ancestors = r.ancestorsFor(adopt)", ""}}},
-	{"root-forgets-ancestors", []edit{{shard + "holdings.go", "keepAncestors(a, record)", ""}}},
+	{"root-forgets-ancestors", []edit{{shard + "holdings.go", "keepAncestors(a.Ancestors, record)", ""}}},
 	{"stop-skips-the-stopped", []edit{
 		{shard + "ancestry.go", "trace(c) != descends", "trace(c) != descends || a.record.Stopped.Has(c)"},
 	}},
@@ -38,7 +38,7 @@ var stopMutants = []mutant{
 		{shard + "holdings.go", "return isCutFor(birth, carrier) && ", "return birth.Cut != nil && "},
 	}},
 	{"adopt-under-stopped", []edit{
-		{shard + "holdings.go", ", isOfStoppedFamily(a):", ", false && isOfStoppedFamily(a):"},
+		{shard + "holdings.go", ", toStopped(a) == descends:", ", false && toStopped(a) == descends:"},
 	}},
 	{"name-stopped-holder-here", []edit{
 		{shard + "release.go", "!isCutFor(m.root(root), carrier)", "m.root(root).Cut == nil"},

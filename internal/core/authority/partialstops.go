@@ -1,0 +1,88 @@
+package authority
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+)
+
+// A stop is partial if its root could not trace every carrier that may descend from the named one. It cuts those that
+// it could trace, but it answers for no carrier. The leader goes on tracing, and then makes a second, whole stop.
+
+const (
+	// tracePatience is how long another shard or the archive may delay a cut.
+	tracePatience = time.Second
+	retracePause  = time.Second
+)
+
+func partialKey(s *pb.StopCarrier) string { return string(s.Root) + string(s.Carrier) }
+
+func (m *machine) isPartial(s *pb.StopCarrier) bool { return m.partialStops.Has(partialKey(s)) }
+
+// familyToStop returns the carriers that a new stop takes, and the gaps that may hide more of them.
+func (m *machine) familyToStop(s *pb.StopCarrier, brought []*pb.Descent) (*pb.CarrierSet, []ident.Carrier) {
+	a, named := m.ancestryOf(ident.Root(s.Root)), ident.CarrierFromKey(s.Carrier)
+	a.brought = brought
+	family := a.family(named)
+	return family, a.gapsAround(named, family)
+}
+
+// gapsOfStop finds none if no new stop is to be made.
+func (m *machine) gapsOfStop(s *pb.StopCarrier) gapFinder {
+	root, named := ident.Root(s.Root), ident.CarrierFromKey(s.Carrier)
+	return func(brought []*pb.Descent) (gaps []ident.Carrier) {
+		if len(m.peek(root).GetAdopted()) > 0 && m.checkStop(root, named) == nil && m.answerToStop(root, named) == "" {
+			_, gaps = m.familyToStop(s, brought)
+		}
+		return gaps
+	}
+}
+
+func withAncestors(s *pb.StopCarrier, ancestors []*pb.Descent) *pb.StopCarrier {
+	s = proto.CloneOf(s)
+	s.Ancestors = ancestors
+	return s
+}
+
+// traceBriefly gives the request with the ancestors that its root lacks, or without them if they take too long.
+func (r *role) traceBriefly(s *pb.StopCarrier, done func(*pb.StopCarrier)) {
+	isLate := false
+	patience := r.after(tracePatience, func() {
+		isLate = true
+		done(s)
+	})
+	r.genealogist.mend(nil, r.gapsOfStop(s), func(ancestors []*pb.Descent) {
+		if !isLate {
+			r.timers.cancel(patience)
+			done(withAncestors(s, ancestors))
+		}
+	})
+}
+
+// completeStops keeps trying to make the whole stop for each partial one, until none is left.
+func (r *role) completeStops() {
+	r.partialStops.Scan("", func(_ string, s *pb.StopCarrier) bool {
+		r.completeStop(s)
+		return true
+	})
+}
+
+func (r *role) completeStop(asked *pb.StopCarrier) {
+	key := partialKey(asked)
+	s := r.partialStops.Get(key)
+	if s == nil || r.completing[key] {
+		return
+	}
+	r.completing[key] = true
+	r.after(retracePause, func() {
+		r.genealogist.mend(nil, r.gapsOfStop(s), func(ancestors []*pb.Descent) {
+			r.Request(withAncestors(s, ancestors), func(proto.Message, error) {
+				delete(r.completing, key)
+				r.completeStop(s)
+			})
+		})
+	})
+}
