@@ -680,7 +680,10 @@ type GetIncidentResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Incident *Incident              `protobuf:"bytes,1,opt,name=incident,proto3" json:"incident,omitempty"`
 	// Its epochs as they are now, and at most 50,000 of them.
-	Revocations   []*commonv1.Revocation `protobuf:"bytes,2,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Revocations []*commonv1.Revocation `protobuf:"bytes,2,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// Other epochs, which had finished or expired when the incident stopped one of their carriers. Their certificates
+	// stand for those stops in its bundle, but their other carriers are no part of the incident.
+	EndedFirst    []*commonv1.Revocation `protobuf:"bytes,3,rep,name=ended_first,json=endedFirst,proto3" json:"ended_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +728,13 @@ func (x *GetIncidentResponse) GetIncident() *Incident {
 func (x *GetIncidentResponse) GetRevocations() []*commonv1.Revocation {
 	if x != nil {
 		return x.Revocations
+	}
+	return nil
+}
+
+func (x *GetIncidentResponse) GetEndedFirst() []*commonv1.Revocation {
+	if x != nil {
+		return x.EndedFirst
 	}
 	return nil
 }
@@ -1306,10 +1316,12 @@ const file_rootfence_v1_oversight_proto_rawDesc = "" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12'\n" +
 	"\x0fnext_page_token\x18\x84\x02 \x01(\tR\rnextPageToken\"$\n" +
 	"\x12GetIncidentRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x85\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xc0\x01\n" +
 	"\x13GetIncidentResponse\x122\n" +
 	"\bincident\x18\x01 \x01(\v2\x16.rootfence.v1.IncidentR\bincident\x12:\n" +
-	"\vrevocations\x18\x02 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"+\n" +
+	"\vrevocations\x18\x02 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\x129\n" +
+	"\vended_first\x18\x03 \x03(\v2\x18.rootfence.v1.RevocationR\n" +
+	"endedFirst\"+\n" +
 	"\x11GetBundleResponse\x12\x16\n" +
 	"\x06bundle\x18\x01 \x01(\fR\x06bundle\"_\n" +
 	"\x14GetStopReportRequest\x12-\n" +
@@ -1396,21 +1408,22 @@ var file_rootfence_v1_oversight_proto_depIdxs = []int32{
 	4,  // 4: rootfence.v1.ListIncidentsResponse.incidents:type_name -> rootfence.v1.Incident
 	4,  // 5: rootfence.v1.GetIncidentResponse.incident:type_name -> rootfence.v1.Incident
 	18, // 6: rootfence.v1.GetIncidentResponse.revocations:type_name -> rootfence.v1.Revocation
-	19, // 7: rootfence.v1.GetStopReportRequest.roots:type_name -> rootfence.v1.RootEpoch
-	18, // 8: rootfence.v1.StopReport.revocations:type_name -> rootfence.v1.Revocation
-	12, // 9: rootfence.v1.StopReport.shared:type_name -> rootfence.v1.SharedCarrier
-	14, // 10: rootfence.v1.StopReport.next:type_name -> rootfence.v1.NextStep
-	19, // 11: rootfence.v1.StopReport.spawned_under:type_name -> rootfence.v1.RootEpoch
-	19, // 12: rootfence.v1.SharedCarrier.listed_by:type_name -> rootfence.v1.RootEpoch
-	13, // 13: rootfence.v1.SharedCarrier.holders:type_name -> rootfence.v1.Holder
-	13, // 14: rootfence.v1.SharedCarrier.keeper:type_name -> rootfence.v1.Holder
-	20, // 15: rootfence.v1.Holder.waiting_on:type_name -> rootfence.v1.Wait
-	17, // 16: rootfence.v1.ParseLabelsResponse.labels:type_name -> rootfence.v1.ParseLabelsResponse.LabelsEntry
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 7: rootfence.v1.GetIncidentResponse.ended_first:type_name -> rootfence.v1.Revocation
+	19, // 8: rootfence.v1.GetStopReportRequest.roots:type_name -> rootfence.v1.RootEpoch
+	18, // 9: rootfence.v1.StopReport.revocations:type_name -> rootfence.v1.Revocation
+	12, // 10: rootfence.v1.StopReport.shared:type_name -> rootfence.v1.SharedCarrier
+	14, // 11: rootfence.v1.StopReport.next:type_name -> rootfence.v1.NextStep
+	19, // 12: rootfence.v1.StopReport.spawned_under:type_name -> rootfence.v1.RootEpoch
+	19, // 13: rootfence.v1.SharedCarrier.listed_by:type_name -> rootfence.v1.RootEpoch
+	13, // 14: rootfence.v1.SharedCarrier.holders:type_name -> rootfence.v1.Holder
+	13, // 15: rootfence.v1.SharedCarrier.keeper:type_name -> rootfence.v1.Holder
+	20, // 16: rootfence.v1.Holder.waiting_on:type_name -> rootfence.v1.Wait
+	17, // 17: rootfence.v1.ParseLabelsResponse.labels:type_name -> rootfence.v1.ParseLabelsResponse.LabelsEntry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_oversight_proto_init() }

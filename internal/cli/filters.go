@@ -25,8 +25,8 @@ import (
 // auditActions has every action that an audit log records.
 var auditActions = []string{
 	"abandon", "add-node", "add-service", "amend", "attest-exit",
-	"block", "confirm-ended", "create-key", "create-root", "declare", "end-secrets",
-	"grow-service", "hold-requests", "lost", "move-replica", "observe", "raise-version", "reauthorize", "rebind",
+	"block", "confirm-ended", "create-key", "create-root", "declare", "end-secrets", "grow-service",
+	"hold-requests", "late-stop", "lost", "move-replica", "observe", "raise-version", "reauthorize", "rebind",
 	"register-keys", "release-requests", "remove-node", "remove-provider", "remove-service", "remove-webhook",
 	"repair-replica", "replace-node", "restore", "set-repair", "spread-leader", "spread-replica",
 	"resume", "retire-secrets", "revoke", "revoke-key", "set-address", "set-leader-zones",

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -73,17 +74,18 @@ Exit status: 0 if all are acknowledged; 3 if any is pending or forced, or is not
 			if err != nil {
 				return err
 			}
-			i, report := found.Incident, cluster.report(command.Context(), found.Revocations)
+			states := slices.Concat(found.Revocations, found.EndedFirst)
+			i, report := found.Incident, cluster.report(command.Context(), states)
 			err = output.print(command, found, func(w io.Writer) error {
 				facts := newTable(w, "reason", i.Reason)
 				facts.row("revoked by", i.RevokedBy)
 				facts.row("first cut", i.BeganAt)
 				facts.row("last cut", i.LastAt)
 				facts.row("roots", i.Roots)
-				if err := cmp.Or(facts.flush(), writeEpochs(w, found.Revocations, len(found.Revocations))); err != nil {
+				if err := cmp.Or(facts.flush(), writeEpochs(w, states, len(states))); err != nil {
 					return err
 				}
-				if left := int(i.Roots) - len(found.Revocations); left > 0 {
+				if left := int(i.Roots) - len(states); left > 0 {
 					say(w, "and %d more, which are not counted below", left)
 				} else {
 					bundle := stopreport.CommandLine(cluster.cluster,
@@ -93,7 +95,7 @@ Exit status: 0 if all are acknowledged; 3 if any is pending or forced, or is not
 				}
 				return report.writeText(w)
 			})
-			if err == nil && report.Acknowledged < max(int(i.Roots), len(found.Revocations)) {
+			if err == nil && report.Acknowledged < max(int(i.Roots), len(states)) {
 				return ExitError{Code: exitNotAcknowledged}
 			}
 			return err

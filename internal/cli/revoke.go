@@ -233,7 +233,11 @@ func (r *revokeCommand) confirm(command *cobra.Command, plan *incident.Plan) err
 // round revokes the set, and then the roots of each shard that has begun to answer.
 func (r *revokeCommand) round(ctx context.Context, c *client.Client, plan *incident.Plan, deadline time.Time) error {
 	revoke := func() error {
-		return r.folder.Revoke(ctx, c, plan.Epochs, r.reason, min(max(time.Until(deadline), 0), progressInterval))
+		wait := min(max(time.Until(deadline), 0), progressInterval)
+		if r.carrier != "" {
+			return plan.RepeatStop(ctx, c, r.reason, wait)
+		}
+		return r.folder.Revoke(ctx, c, plan.Epochs, r.reason, wait)
 	}
 	err := revoke()
 	if len(plan.Unreached()) == 0 || time.Now().After(deadline) {

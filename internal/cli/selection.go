@@ -117,9 +117,13 @@ func readIncident(command *cobra.Command, cluster *clusterFlags, id string) (*in
 	if err != nil {
 		return nil, err
 	}
-	if int(found.Incident.Roots) > len(found.Revocations) {
+	if int(found.Incident.Roots) > len(found.Revocations)+len(found.EndedFirst) {
 		return nil, fmt.Errorf("the incident has %d roots, and an id stands for at most %d; "+
 			"name them with --label or --issuer", found.Incident.Roots, limits.RootsPerRevoke)
+	}
+	if len(found.Revocations) == 0 {
+		return nil, errors.New("the incident only stopped carriers of roots that had ended, and has no root of its " +
+			"own; `rootfence incident show` lists those roots, and `rootfence bundle` has their certificates")
 	}
 	return incident.Epochs(found.Revocations).List(id), nil
 }

@@ -163,9 +163,6 @@ var promises = [checkCount]string{
 	enoughTraffic:          "the run has exercised each kind of result, settlement and rotation",
 }
 
-// knownBroken has the checks that an open bug breaks. Each has a script in test/cases that is expected to fail.
-var knownBroken = []check{stopsOutlastOtherRoots}
-
 const examplesOfEach = 5
 
 // findings gathers violations, and counts of what was exercised.
@@ -174,8 +171,6 @@ type findings struct {
 	live io.Writer
 	// whole, if set, is the run that these are one cluster's part of.
 	whole *findings
-	// expected has the checks whose violations are printed, and do not fail the run.
-	expected []check
 
 	mu       sync.Mutex
 	broken   [checkCount]int
@@ -195,7 +190,7 @@ func (f *findings) flag(c check, format string, args ...any) {
 	}
 	example := fmt.Sprintf(format, args...)
 	f.examples[c] = append(f.examples[c], example)
-	if f.live != nil && !slices.Contains(f.expected, c) {
+	if f.live != nil {
 		fmt.Fprintf(f.live, "VIOLATION of check %d: %s\n", c, example)
 	}
 }
@@ -221,10 +216,8 @@ func (f *findings) counted(what string) int {
 func (f *findings) violations() (total int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for c, n := range f.broken {
-		if !slices.Contains(f.expected, check(c)) {
-			total += n
-		}
+	for _, n := range f.broken {
+		total += n
 	}
 	return total
 }
@@ -239,9 +232,6 @@ func (f *findings) write(w io.Writer) {
 		result := "held"
 		if f.broken[c] > 0 {
 			result = fmt.Sprintf("BROKEN %d times", f.broken[c])
-			if slices.Contains(f.expected, c) {
-				result += ", by a known bug"
-			}
 		}
 		fmt.Fprintf(w, "%2d  %s  %s\n", c, result, promises[c])
 		for _, example := range f.examples[c] {

@@ -54,7 +54,7 @@ type settings struct {
 	rate, faults, effects, clusters, adapters int
 	seed                                      uint64
 	binary                                    string
-	race, scenes, allowKnown                  bool
+	race, scenes                              bool
 }
 
 func main() {
@@ -74,7 +74,6 @@ func main() {
 		"A multiple of 4 has no archive")
 	flag.BoolVar(&s.race, "race", false, "build the program with the race detector")
 	flag.BoolVar(&s.scenes, "scenes", true, "also check a certificate's size, and a rollback of every disk")
-	flag.BoolVar(&s.allowKnown, "allow-known", false, "print the violations of a known bug, but go on and pass")
 	flag.StringVar(&s.binary, "binary", "", "the program to check, built with the tag faults (default: build it)")
 	flag.Parse()
 	var err error
@@ -118,9 +117,6 @@ func (s *settings) run() error {
 		return err
 	}
 	r, began := &run{settings: s, dir: dir, found: &findings{live: os.Stdout}}, time.Now()
-	if s.allowKnown {
-		r.found.expected = knownBroken
-	}
 	err = errors.Join(r.checkAll(), r.found.readRaces(dir))
 	r.found.write(os.Stdout)
 	fmt.Printf("%d violations over %d faults and %d effects, on %d clusters, in %.0f s\n", r.found.violations(),
@@ -253,7 +249,7 @@ func (r *run) onCluster(kind string, seed uint64, check func(*site, context.Cont
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	found := &findings{whole: r.found, expected: r.found.expected}
+	found := &findings{whole: r.found}
 	at := &site{findings: found, binary: r.binary, seed: seed, kind: kind, closing: make(chan struct{})}
 	at.dir = filepath.Join(r.dir, fmt.Sprint(kind, "-", seed))
 	began := time.Now()

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 )
 
@@ -67,4 +69,17 @@ func (l *List) WithoutStandIns(set Epochs) Epochs {
 	return set.Where(func(r *apiv1.Revocation) bool {
 		return l == nil || r.Stop != nil || !l.onlyForCarrier[Ref{r.Root, r.Epoch}]
 	})
+}
+
+// RepeatStop is Revoke for a carrier's stops. Revoke itself would claim a finished root for the stop's incident.
+func (p *Plan) RepeatStop(ctx context.Context, c *client.Client, why string, wait time.Duration) error {
+	if len(p.Epochs.Where(IsFinal)) == len(p.Epochs) {
+		return nil
+	}
+	response, err := Patiently(ctx, c.RevokeCarrier, &apiv1.RevokeCarrierRequest{
+		Carrier: p.record.Carrier, Reason: why, WaitMs: new(uint32(wait.Milliseconds())),
+	})
+	states, err := statesIn(err)
+	p.Epochs.update(p.Epochs.places(), append(states, response.GetRevocations()...))
+	return err
 }

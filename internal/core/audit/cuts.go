@@ -25,6 +25,8 @@ import (
 const (
 	// Revoke is the action of a cut. The event's target is ROOT/EPOCH, and its detail the reason.
 	Revoke = "revoke"
+	// LateStop is a like event for an epoch that had finished or expired when one of its carriers was stopped.
+	LateStop = "late-stop"
 	// PauseMs is the longest pause within an incident.
 	PauseMs = int64(time.Hour / time.Millisecond)
 
@@ -35,6 +37,8 @@ const (
 	cutBlocksPerPage = 100
 	runsPerPage      = 1000
 )
+
+func isCut(event *apiv1.AuditEvent) bool { return event.Action == Revoke || event.Action == LateStop }
 
 // Tag stands for an actor and a reason in an incident's id.
 func Tag(actor, reason string) string {
@@ -115,7 +119,7 @@ func completeRuns(page *pb.CutRuns, request *pb.ListCuts, block []*apiv1.AuditEv
 			run.Cuts, run.LastMs = 0, run.FirstMs
 		}
 		for _, place := range run.Places {
-			if int(place) >= len(block) || block[place].Action != Revoke {
+			if int(place) >= len(block) || !isCut(block[place]) {
 				return errLostCut
 			}
 			cut := block[place]
@@ -126,7 +130,11 @@ func completeRuns(page *pb.CutRuns, request *pb.ListCuts, block []*apiv1.AuditEv
 			if request.Epochs {
 				slash := strings.LastIndexByte(cut.Target, '/')
 				epoch, _ := strconv.ParseUint(cut.Target[slash+1:], 10, 32) // The shard wrote it.
-				run.Epochs = append(run.Epochs, &apiv1.RootEpoch{Root: cut.Target[:slash], Epoch: uint32(epoch)})
+				list := &run.Epochs
+				if cut.Action == LateStop {
+					list = &run.EndedFirst
+				}
+				*list = append(*list, &apiv1.RootEpoch{Root: cut.Target[:slash], Epoch: uint32(epoch)})
 			}
 		}
 		run.Places = nil

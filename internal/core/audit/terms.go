@@ -64,7 +64,7 @@ func (l *Log) indexTerms(before uint64, event *apiv1.AuditEvent) {
 	for _, t := range termsOf(event.Actor, event.Action) {
 		l.places[t] = binary.BigEndian.AppendUint16(l.places[t], uint16(before%pageSize))
 	}
-	if event.Action == Revoke {
+	if isCut(event) {
 		l.cuts.add(before%pageSize, event)
 	}
 	if (before+1)%pageSize == 0 {

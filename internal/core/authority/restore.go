@@ -110,7 +110,7 @@ func Restore(db store.DB, layout *topology.Map, group *topology.Group, from *arc
 			u.record.Observed = p.observed.during(u.record)
 		}
 		if layout.ClusterVersion() >= topology.SeventhVersion && u.record.Loss == nil {
-			u.record.RestoredStops = restoredStops(root, p.stops[root])
+			u.record.KeptStops = restoredStops(root, p.stops[root])
 		}
 		m.lose(root, u, from, layout.ClusterVersion())
 		delete(p.unfinished, root)

@@ -72,7 +72,7 @@ func operatorsStop(stops []*pb.StopRef, carrier ident.Carrier) ident.Root {
 // make no stop beside a seal, though.
 func (m *machine) answerToStop(root ident.Root, carrier ident.Carrier) ident.Root {
 	record := m.peek(root)
-	stop := cmp.Or(operatorsStop(record.Stops, carrier), operatorsStop(record.RestoredStops, carrier))
+	stop := cmp.Or(operatorsStop(record.Stops, carrier), operatorsStop(record.KeptStops, carrier))
 	switch {
 	case stop != "" && m.peek(stop) != nil: // A restore may lack a stop that is older than the archive.
 		return stop
@@ -110,7 +110,7 @@ func (m *machine) otherRoots(root ident.Root, carrier ident.Carrier) [][]byte {
 	if root != carrier.Birth {
 		return nil
 	}
-	for _, stop := range m.peek(root).RestoredStops {
+	for _, stop := range m.peek(root).KeptStops {
 		if stop.Others != nil && stop.Carriers.Has(carrier) {
 			return stop.Others.Roots
 		}
@@ -169,7 +169,8 @@ func (m *machine) planStop(s *pb.StopCarrier) (_ result, writes bool) {
 	case isNew && root == carrier.Birth && proto.Size(&pb.RootRecord{Stops: m.peek(root).Stops}) > maxStopsBytes:
 		return result{refusal: reason.TooLarge.Errorf("%s has no room for more stops; revoke the root", root)}, false
 	default:
-		return result{}, isNew || m.needsStopOrder(root, carrier)
+		return result{}, isNew || m.needsStopOrder(root, carrier) || m.needsKeeping(root, carrier) ||
+			m.isLateStop(root, carrier)
 	}
 }
 
@@ -190,6 +191,8 @@ func (m *machine) stop(s *pb.StopCarrier, entry replica.Entry, timeMs int64) res
 		m.partialStops.Delete(partialKey(s))
 	}
 	if m.answerToStop(root, carrier) != "" {
+		m.keepAnswer(root, carrier)
+		m.noteLateStop(root, carrier, order, timeMs)
 		return result{}
 	}
 	id, of := m.drawStopID("stop-", root, carrier, timeMs), m.namedStop(root, carrier)

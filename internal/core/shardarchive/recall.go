@@ -128,7 +128,7 @@ func (a *Archivist) rootsNeededBy(request proto.Message) (roots []ident.Root) {
 	case *pb.StopCarrier:
 		root := ident.Root(r.Root)
 		record := a.mover.shard.Record(root)
-		if root == ident.CarrierFromKey(r.Carrier).Birth || record.GetForced() || record.GetHadStops() {
+		if root == ident.CarrierFromKey(r.Carrier).Birth || record.GetForced() {
 			return []ident.Root{root}
 		}
 	case *pb.Spawns:

@@ -61,7 +61,9 @@ func (m *Mover) tombstoneOf(record *pb.RootRecord) *pb.RootRecord {
 	if m.shard.Version() >= topology.SixthVersion {
 		t.Suspension = m.shard.BriefSuspensions(record)
 	}
-	t.HadStops = m.shard.Version() >= topology.SeventhVersion && len(record.Stops) > 0
+	if m.shard.Version() >= topology.SeventhVersion {
+		t.KeptStops, t.LateStops = stopsOfAdopted(record), record.LateStops
+	}
 	if s := record.Stop; s != nil {
 		t.Stop = &pb.StopRecord{Root: s.Root, Carrier: s.Carrier, Name: s.Name}
 	}
@@ -75,6 +77,30 @@ func (m *Mover) tombstoneOf(record *pb.RootRecord) *pb.RootRecord {
 		}
 	}
 	return t
+}
+
+// stopsOfAdopted returns the stop that answers for each carrier that was rebound to the epoch. With those, a
+// tombstone gives the same answer as the whole record, and a stop under a live birth root never needs the archive.
+func stopsOfAdopted(record *pb.RootRecord) (kept []*pb.StopRef) {
+	if record.IsTombstone() || len(record.Stops)+len(record.KeptStops) == 0 {
+		return record.KeptStops
+	}
+	unanswered := map[ident.Carrier]bool{}
+	for _, a := range record.Adopted {
+		unanswered[ident.CarrierFromKey(a.Carrier)] = true
+	}
+	for _, stop := range slices.Concat(record.Stops, record.KeptStops) {
+		var answered []ident.Carrier
+		for c := range stop.Carriers.All() {
+			if unanswered[c] && !stop.Partial {
+				answered, unanswered[c] = append(answered, c), false
+			}
+		}
+		if len(answered) > 0 {
+			kept = append(kept, &pb.StopRef{Id: stop.Id, Carriers: pb.SetOf(answered...)})
+		}
+	}
+	return kept
 }
 
 // laterRebinds returns the roots that the archive's copy may lack, since a carrier that another root holds can be
@@ -111,7 +137,7 @@ func (m *Mover) NoteRecord(root ident.Root, record *pb.RootRecord) {
 			CreatedMs: record.CreatedMs, Layouts: record.Layouts, Cut: record.Cut, Loss: record.Loss,
 			TtlMs: record.TtlMs, ScopedKeys: record.ScopedKeys,
 			EndingsBefore: record.EndingsBefore, Observed: record.Observed, Stop: record.Stop,
-			Sealed: record.Sealed, LastSeal: record.LastSeal, RestoredStops: record.RestoredStops,
+			Sealed: record.Sealed, LastSeal: record.LastSeal, KeptStops: record.KeptStops,
 		}
 		// Later certificates name a seal by its manifest's digest, which covers how its carriers have ended.
 		if record.Stop.IsSeal() && m.shard.Version() >= topology.SeventhVersion {

@@ -232,14 +232,15 @@ func (a *Server) GetIncident(ctx context.Context, r *apiv1.GetIncidentRequest) (
 	if err != nil {
 		return nil, err
 	}
-	var epochs []*apiv1.RootEpoch
+	var epochs, endedFirst []*apiv1.RootEpoch
 	for _, run := range read.runs {
-		epochs = append(epochs, run.Epochs...)
+		epochs, endedFirst = append(epochs, run.Epochs...), append(endedFirst, run.EndedFirst...)
 	}
 	slices.SortFunc(epochs, func(a, b *apiv1.RootEpoch) int {
 		return cmp.Or(cmp.Compare(a.Root, b.Root), cmp.Compare(a.Epoch, b.Epoch))
 	})
-	states, err := a.look(ctx, rootsOf(epochs[:min(len(epochs), limits.RootsPerRevoke)]))
+	roots := distinct(rootsOf(slices.Concat(epochs, endedFirst)))
+	states, err := a.look(ctx, roots[:min(len(roots), limits.RootsPerRevoke)])
 	if err == nil && len(states) <= maxArchivedReads {
 		_ = a.completeStates(ctx, states) // The archive may have lost some. A state that stays brief says so.
 	}
@@ -247,8 +248,13 @@ func (a *Server) GetIncident(ctx context.Context, r *apiv1.GetIncidentRequest) (
 		return nil, err
 	}
 	incident := describeIncident(whole)
-	incident.Roots = max(incident.Roots, uint32(len(epochs)))
-	return &apiv1.GetIncidentResponse{Incident: incident, Revocations: a.explainWaits(ctx, states...)}, nil
+	// An epoch has a late stop for each of its carriers that was named.
+	cuts := uint32(len(epochs) + len(endedFirst))
+	incident.Roots = max(incident.Roots, cuts) - cuts + uint32(len(roots))
+	states, members := a.explainWaits(ctx, states...), min(len(epochs), len(states))
+	return &apiv1.GetIncidentResponse{
+		Incident: incident, Revocations: states[:members], EndedFirst: states[members:],
+	}, nil
 }
 
 // findIncident returns the incident as one run, without its epochs.

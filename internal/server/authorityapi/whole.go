@@ -119,7 +119,7 @@ func (a *Server) readEveryCut(
 
 func epochsIn(runs []*pb.CutRun) (roots []ident.Root) {
 	for _, run := range runs {
-		roots = append(roots, rootsOf(run.Epochs)...)
+		roots = append(roots, rootsOf(slices.Concat(run.Epochs, run.EndedFirst))...)
 	}
 	slices.Sort(roots)
 	return slices.Compact(roots)

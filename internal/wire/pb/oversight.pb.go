@@ -257,7 +257,9 @@ type CutRun struct {
 	// Stored only: the places of its events in the block.
 	Places []uint32 `protobuf:"varint,6,rep,packed,name=places,proto3" json:"places,omitempty"`
 	// In a reply only.
-	Epochs        []*commonv1.RootEpoch `protobuf:"bytes,7,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	Epochs []*commonv1.RootEpoch `protobuf:"bytes,7,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	// In a reply only: as in GetIncidentResponse. They count among the cuts. Since version 7.
+	EndedFirst    []*commonv1.RootEpoch `protobuf:"bytes,8,rep,name=ended_first,json=endedFirst,proto3" json:"ended_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +339,13 @@ func (x *CutRun) GetPlaces() []uint32 {
 func (x *CutRun) GetEpochs() []*commonv1.RootEpoch {
 	if x != nil {
 		return x.Epochs
+	}
+	return nil
+}
+
+func (x *CutRun) GetEndedFirst() []*commonv1.RootEpoch {
+	if x != nil {
+		return x.EndedFirst
 	}
 	return nil
 }
@@ -754,7 +763,7 @@ const file_rootfence_internal_v1_oversight_proto_rawDesc = "" +
 	"\aCutRuns\x121\n" +
 	"\x04runs\x18\x01 \x03(\v2\x1d.rootfence.internal.v1.CutRunR\x04runs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x16\n" +
-	"\x06events\x18\x03 \x01(\x04R\x06events\"\xc7\x01\n" +
+	"\x06events\x18\x03 \x01(\x04R\x06events\"\x81\x02\n" +
 	"\x06CutRun\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
@@ -762,7 +771,9 @@ const file_rootfence_internal_v1_oversight_proto_rawDesc = "" +
 	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\x12\x12\n" +
 	"\x04cuts\x18\x05 \x01(\rR\x04cuts\x12\x16\n" +
 	"\x06places\x18\x06 \x03(\rR\x06places\x12/\n" +
-	"\x06epochs\x18\a \x03(\v2\x17.rootfence.v1.RootEpochR\x06epochs\"\"\n" +
+	"\x06epochs\x18\a \x03(\v2\x17.rootfence.v1.RootEpochR\x06epochs\x128\n" +
+	"\vended_first\x18\b \x03(\v2\x17.rootfence.v1.RootEpochR\n" +
+	"endedFirst\"\"\n" +
 	"\n" +
 	"ListShared\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\"F\n" +
@@ -819,15 +830,16 @@ var file_rootfence_internal_v1_oversight_proto_goTypes = []any{
 var file_rootfence_internal_v1_oversight_proto_depIdxs = []int32{
 	3,  // 0: rootfence.internal.v1.CutRuns.runs:type_name -> rootfence.internal.v1.CutRun
 	11, // 1: rootfence.internal.v1.CutRun.epochs:type_name -> rootfence.v1.RootEpoch
-	6,  // 2: rootfence.internal.v1.SharedLists.lists:type_name -> rootfence.internal.v1.SharedList
-	7,  // 3: rootfence.internal.v1.SharedList.carriers:type_name -> rootfence.internal.v1.SharedEntry
-	11, // 4: rootfence.internal.v1.GetOwners.roots:type_name -> rootfence.v1.RootEpoch
-	10, // 5: rootfence.internal.v1.Owners.owners:type_name -> rootfence.internal.v1.Owner
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	11, // 2: rootfence.internal.v1.CutRun.ended_first:type_name -> rootfence.v1.RootEpoch
+	6,  // 3: rootfence.internal.v1.SharedLists.lists:type_name -> rootfence.internal.v1.SharedList
+	7,  // 4: rootfence.internal.v1.SharedList.carriers:type_name -> rootfence.internal.v1.SharedEntry
+	11, // 5: rootfence.internal.v1.GetOwners.roots:type_name -> rootfence.v1.RootEpoch
+	10, // 6: rootfence.internal.v1.Owners.owners:type_name -> rootfence.internal.v1.Owner
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_oversight_proto_init() }

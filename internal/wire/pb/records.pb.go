@@ -1427,10 +1427,11 @@ type RootRecord struct {
 	LastSeal *SealLink `protobuf:"bytes,421,opt,name=last_seal,json=lastSeal,proto3" json:"last_seal,omitempty"`
 	// The ancestors of adopted carriers that were not in the manifest themselves, ascending. Since version 7.
 	Ancestors []*Descent `protobuf:"bytes,430,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
-	// In a tombstone: the whole record has stops. Since version 7.
-	HadStops bool `protobuf:"varint,431,opt,name=had_stops,json=hadStops,proto3" json:"had_stops,omitempty"`
-	// Of an epoch that a restore ended: its stops, each with the carriers that it still answers for. Since version 7.
-	RestoredStops []*StopRef `protobuf:"bytes,432,rep,name=restored_stops,json=restoredStops,proto3" json:"restored_stops,omitempty"`
+	// What answers a repeated stop where `stops` is gone: in a tombstone, and in an epoch that a restore ended.
+	// A live epoch has those that a restore could not learn from the stops' own notes. Since version 7.
+	KeptStops []*StopRef `protobuf:"bytes,432,rep,name=kept_stops,json=keptStops,proto3" json:"kept_stops,omitempty"`
+	// The carriers that a stop named after the epoch had finished or expired. Since version 7.
+	LateStops *CarrierSet `protobuf:"bytes,434,opt,name=late_stops,json=lateStops,proto3" json:"late_stops,omitempty"`
 	// Of an epoch that a restore took from the archive: rebinds of its carriers that the archive's copy may lack,
 	// ascending by the new root. Since version 7.
 	LaterRebinds  []*Subset `protobuf:"bytes,433,rep,name=later_rebinds,json=laterRebinds,proto3" json:"later_rebinds,omitempty"`
@@ -1741,16 +1742,16 @@ func (x *RootRecord) GetAncestors() []*Descent {
 	return nil
 }
 
-func (x *RootRecord) GetHadStops() bool {
+func (x *RootRecord) GetKeptStops() []*StopRef {
 	if x != nil {
-		return x.HadStops
+		return x.KeptStops
 	}
-	return false
+	return nil
 }
 
-func (x *RootRecord) GetRestoredStops() []*StopRef {
+func (x *RootRecord) GetLateStops() *CarrierSet {
 	if x != nil {
-		return x.RestoredStops
+		return x.LateStops
 	}
 	return nil
 }
@@ -2769,7 +2770,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\":\n" +
 	"\fPackedLeaves\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
-	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\x87\x10\n" +
+	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\xac\x10\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12E\n" +
@@ -2819,16 +2820,18 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\bfinished\x18\x93\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\bfinished\x126\n" +
 	"\x06sealed\x18\xa4\x03 \x01(\v2\x1d.rootfence.internal.v1.SealedR\x06sealed\x12=\n" +
 	"\tlast_seal\x18\xa5\x03 \x01(\v2\x1f.rootfence.internal.v1.SealLinkR\blastSeal\x12=\n" +
-	"\tancestors\x18\xae\x03 \x03(\v2\x1e.rootfence.internal.v1.DescentR\tancestors\x12\x1c\n" +
-	"\thad_stops\x18\xaf\x03 \x01(\bR\bhadStops\x12F\n" +
-	"\x0erestored_stops\x18\xb0\x03 \x03(\v2\x1e.rootfence.internal.v1.StopRefR\rrestoredStops\x12C\n" +
+	"\tancestors\x18\xae\x03 \x03(\v2\x1e.rootfence.internal.v1.DescentR\tancestors\x12>\n" +
+	"\n" +
+	"kept_stops\x18\xb0\x03 \x03(\v2\x1e.rootfence.internal.v1.StopRefR\tkeptStops\x12A\n" +
+	"\n" +
+	"late_stops\x18\xb2\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\tlateStops\x12C\n" +
 	"\rlater_rebinds\x18\xb1\x03 \x03(\v2\x1d.rootfence.internal.v1.SubsetR\flaterRebinds\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
 	"\fLayoutsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"y\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x06\b\xaf\x03\x10\xb0\x03\"y\n" +
 	"\tSurvivors\x12\x18\n" +
 	"\arebound\x18\x01 \x01(\rR\arebound\x12$\n" +
 	"\rindeterminate\x18\x02 \x01(\rR\rindeterminate\x12,\n" +
@@ -3077,35 +3080,36 @@ var file_rootfence_internal_v1_records_proto_depIdxs = []int32{
 	71, // 57: rootfence.internal.v1.RootRecord.sealed:type_name -> rootfence.internal.v1.Sealed
 	72, // 58: rootfence.internal.v1.RootRecord.last_seal:type_name -> rootfence.internal.v1.SealLink
 	73, // 59: rootfence.internal.v1.RootRecord.ancestors:type_name -> rootfence.internal.v1.Descent
-	69, // 60: rootfence.internal.v1.RootRecord.restored_stops:type_name -> rootfence.internal.v1.StopRef
-	59, // 61: rootfence.internal.v1.RootRecord.later_rebinds:type_name -> rootfence.internal.v1.Subset
-	74, // 62: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
-	61, // 63: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
-	0,  // 64: rootfence.internal.v1.Holding.anchor:type_name -> rootfence.internal.v1.Anchor
-	75, // 65: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
-	76, // 66: rootfence.internal.v1.Holding.stop_order:type_name -> rootfence.internal.v1.StopOrder
-	77, // 67: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
-	30, // 68: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
-	20, // 69: rootfence.internal.v1.Refile.roots:type_name -> rootfence.internal.v1.RefiledRoot
-	18, // 70: rootfence.internal.v1.Refile.progress:type_name -> rootfence.internal.v1.Filing
-	13, // 71: rootfence.internal.v1.RefiledRoot.record:type_name -> rootfence.internal.v1.RootRecord
-	31, // 72: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
-	78, // 73: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
-	79, // 74: rootfence.internal.v1.SinkRoot.index:type_name -> rootfence.internal.v1.RowIndex
-	80, // 75: rootfence.internal.v1.SinkRoot.moved:type_name -> rootfence.internal.v1.Moved
-	59, // 76: rootfence.internal.v1.SinkRoot.only:type_name -> rootfence.internal.v1.Subset
-	70, // 77: rootfence.internal.v1.SinkRoot.stopped:type_name -> rootfence.internal.v1.CarrierSet
-	71, // 78: rootfence.internal.v1.SinkRoot.sealed:type_name -> rootfence.internal.v1.Sealed
-	32, // 79: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
-	25, // 80: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
-	33, // 81: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
-	81, // 82: rootfence.internal.v1.PartitionRecord.service_step:type_name -> rootfence.internal.v1.ServiceStep
-	23, // 83: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
-	84, // [84:84] is the sub-list for method output_type
-	84, // [84:84] is the sub-list for method input_type
-	84, // [84:84] is the sub-list for extension type_name
-	84, // [84:84] is the sub-list for extension extendee
-	0,  // [0:84] is the sub-list for field type_name
+	69, // 60: rootfence.internal.v1.RootRecord.kept_stops:type_name -> rootfence.internal.v1.StopRef
+	70, // 61: rootfence.internal.v1.RootRecord.late_stops:type_name -> rootfence.internal.v1.CarrierSet
+	59, // 62: rootfence.internal.v1.RootRecord.later_rebinds:type_name -> rootfence.internal.v1.Subset
+	74, // 63: rootfence.internal.v1.Survivors.first:type_name -> rootfence.v1.Survivor
+	61, // 64: rootfence.internal.v1.Holding.released:type_name -> rootfence.internal.v1.RootRelease
+	0,  // 65: rootfence.internal.v1.Holding.anchor:type_name -> rootfence.internal.v1.Anchor
+	75, // 66: rootfence.internal.v1.Holding.named:type_name -> rootfence.internal.v1.Release
+	76, // 67: rootfence.internal.v1.Holding.stop_order:type_name -> rootfence.internal.v1.StopOrder
+	77, // 68: rootfence.internal.v1.Feed.items:type_name -> rootfence.internal.v1.FeedItem
+	30, // 69: rootfence.internal.v1.Reserve.fence_bytes:type_name -> rootfence.internal.v1.Reserve.FenceBytesEntry
+	20, // 70: rootfence.internal.v1.Refile.roots:type_name -> rootfence.internal.v1.RefiledRoot
+	18, // 71: rootfence.internal.v1.Refile.progress:type_name -> rootfence.internal.v1.Filing
+	13, // 72: rootfence.internal.v1.RefiledRoot.record:type_name -> rootfence.internal.v1.RootRecord
+	31, // 73: rootfence.internal.v1.SinkRoot.grants:type_name -> rootfence.internal.v1.SinkRoot.GrantsEntry
+	78, // 74: rootfence.internal.v1.SinkRoot.extents:type_name -> rootfence.internal.v1.Extent
+	79, // 75: rootfence.internal.v1.SinkRoot.index:type_name -> rootfence.internal.v1.RowIndex
+	80, // 76: rootfence.internal.v1.SinkRoot.moved:type_name -> rootfence.internal.v1.Moved
+	59, // 77: rootfence.internal.v1.SinkRoot.only:type_name -> rootfence.internal.v1.Subset
+	70, // 78: rootfence.internal.v1.SinkRoot.stopped:type_name -> rootfence.internal.v1.CarrierSet
+	71, // 79: rootfence.internal.v1.SinkRoot.sealed:type_name -> rootfence.internal.v1.Sealed
+	32, // 80: rootfence.internal.v1.PartitionRecord.applied:type_name -> rootfence.internal.v1.PartitionRecord.AppliedEntry
+	25, // 81: rootfence.internal.v1.PartitionRecord.permits:type_name -> rootfence.internal.v1.PermitRecord
+	33, // 82: rootfence.internal.v1.PartitionRecord.reserve_bytes:type_name -> rootfence.internal.v1.PartitionRecord.ReserveBytesEntry
+	81, // 83: rootfence.internal.v1.PartitionRecord.service_step:type_name -> rootfence.internal.v1.ServiceStep
+	23, // 84: rootfence.internal.v1.SinkRoot.GrantsEntry.value:type_name -> rootfence.internal.v1.Grants
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_records_proto_init() }

@@ -459,7 +459,7 @@ type StopRef struct {
 	Carriers *CarrierSet            `protobuf:"bytes,2,opt,name=carriers,proto3" json:"carriers,omitempty"`
 	// Of a final seal, the root keeps only the carriers that cannot leave, and nothing if there are none.
 	Seal bool `protobuf:"varint,3,opt,name=seal,proto3" json:"seal,omitempty"`
-	// Only among restored stops, for one carrier: as in StopRecord.
+	// Only among kept stops, for one carrier: as in StopRecord.
 	Others *OtherRoots `protobuf:"bytes,4,opt,name=others,proto3" json:"others,omitempty"`
 	// As in StopRecord.
 	Partial       bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`

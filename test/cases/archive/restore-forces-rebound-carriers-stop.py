@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A rebound carrier is stopped after its parent, under two live roots, and the cluster is lost. In the restored cluster
 the same call must give the same acknowledged stops. With --control the parent is not stopped."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """As stop-keeps-root-out-of-later-incident.py, but the stop is made with `revoke --carrier`."""
 
 import pathlib

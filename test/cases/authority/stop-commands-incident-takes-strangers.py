@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """As stops-incident-takes-strangers.py, but the stop is made with `revoke --carrier`."""
 
 import pathlib

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A run finishes while its payer's call is open. A key then stops that payer, and a carrier of another root, for one
 reason, through the API. The incident's bundle is made and verified. --control leaves the finish out."""
 

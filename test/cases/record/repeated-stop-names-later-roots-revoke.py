@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """While the store is down, a repeated stop names a later root's revoke in the place of the stop under that root.
 
 The carrier was rebound to that root, which has since been revoked and has left for the archive. The first answer and

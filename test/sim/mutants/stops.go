@@ -19,7 +19,7 @@ var stopMutants = []mutant{
 		{"internal/core/shardarchive/recall.go", "return []ident.Root{root}", "return nil"},
 	}},
 	{"tombstone-forgets-its-stops", []edit{
-		{"internal/core/shardarchive/recall.go", " || record.GetHadStops()", ""},
+		{"internal/core/shardarchive/records.go", "= stopsOfAdopted(record),", "= nil,"},
 	}},
 	{"seal-answers-a-stop", []edit{{shard + "stop.go", "!stop.Seal && stop.Carriers", "stop.Carriers"}}},
 	{"stop-releases-nobody", []edit{

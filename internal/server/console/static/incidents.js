@@ -98,7 +98,7 @@ export async function incidentPage(page, signal, query) {
   // A finished incident can still get a root or an amendment, and its rebound carriers can stop.
   await watch(page, signal, REFRESH_MS, async () => {
     if (!found?.revocations.every(isFinal) || performance.now() > foundAt + FINISHED_REFRESH_MS) {
-      found = await call("Authority/GetIncident", { id: query.get("id") ?? "" }, signal);
+      found = await readIncident(query.get("id") ?? "", signal);
       foundAt = performance.now();
     }
     const { incident, revocations } = found;
@@ -120,6 +120,15 @@ export async function incidentPage(page, signal, query) {
   });
 }
 
+/**
+ * Gives every epoch whose certificate is in the incident's bundle.
+ * @param {string} id @param {AbortSignal} signal
+ */
+async function readIncident(id, signal) {
+  const { incident, revocations, endedFirst = [] } = await call("Authority/GetIncident", { id }, signal);
+  return { incident, revocations: [...revocations, ...endedFirst] };
+}
+
 /** @param {Incident} incident */
 const incidentFacts = (incident) =>
   facts([
@@ -137,7 +146,7 @@ function bundleCard({ id, reason }, signal) {
   async function fetchBundle() {
     save.disabled = true;
     try {
-      const { revocations } = await call("Authority/GetIncident", { id }, signal);
+      const { revocations } = await readIncident(id, signal);
       const roots = revocations.map(({ root, epoch }) => ({ root, epoch }));
       const { bundle } = await call("Authority/GetBundle", { roots, incident: reason }, signal);
       download(fromBase64(bundle), "application/zip", name);
