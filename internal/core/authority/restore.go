@@ -42,7 +42,8 @@ type notedStop struct {
 }
 
 // restoredStops lets the stops under a lost root go on answering for their carriers. Of the shared carriers that
-// were born there, only a named one's other roots are known. For the rest, only the root's forced revoke is safe.
+// were born there, only a named one's other roots are known, and the root's own note has those that were named later.
+// For the rest, only the root's forced revoke is safe.
 func restoredStops(root ident.Root, stops []notedStop) (refs []*pb.StopRef) {
 	for _, stop := range stops {
 		if of := stop.record.Stop; of.Others != nil {
@@ -110,7 +111,7 @@ func Restore(db store.DB, layout *topology.Map, group *topology.Group, from *arc
 			u.record.Observed = p.observed.during(u.record)
 		}
 		if layout.ClusterVersion() >= topology.SeventhVersion && u.record.Loss == nil {
-			u.record.KeptStops = restoredStops(root, p.stops[root])
+			u.record.KeptStops = append(u.record.KeptStops, restoredStops(root, p.stops[root])...)
 		}
 		m.lose(root, u, from, layout.ClusterVersion())
 		delete(p.unfinished, root)

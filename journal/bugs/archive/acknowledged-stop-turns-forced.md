@@ -10,8 +10,8 @@ Status: fixed in part.
 
 A stop's note also has the named carrier's other roots. Without them, the birth root's acknowledged stop could hide a pending one elsewhere.
 
-**Open.** A rebound carrier still gets `FORCED` if its birth root was live at the loss, and an ancestor's stop had taken it there first. No note has that carrier's other roots.
-The same cautious answer comes for a rebound carrier's stop from before version 7, and if the notes have only a stop's tombstone. The stop's own id and certificate stay acknowledged.
+If an ancestor's stop had taken the named carrier first, the birth root's own note has those roots, from the carrier's first stop on.
 
-**Tests.** [The case](../../../test/cases/archive/acknowledged-stop-turns-forced.py) and `TestARestoredRootAnswersWithAStopOnlyForACarrierWithNoForgottenRoots`.
-[Another case](../../../test/cases/archive/restore-forces-rebound-carriers-stop.py) shows what is open.
+**Open.** A rebound carrier still gets the cautious `FORCED` for a stop from before version 7, and if the notes have only a stop's tombstone. The stop's own id and certificate stay acknowledged.
+
+**Tests.** [The case](../../../test/cases/archive/acknowledged-stop-turns-forced.py), [that of a rebound carrier](../../../test/cases/archive/restore-forces-rebound-carriers-stop.py) and `TestARestoredRootAnswersWithAStopOnlyForACarrierWithNoForgottenRoots`.
