@@ -75,6 +75,7 @@ func decodeIndex(at *pb.Location, item []byte) (extentIndex, error) {
 	for i, size := range slices.Backward(stored.BucketBytes) {
 		end -= size
 		index.buckets[i] = &pb.Location{
+			AfterLoss:  at.AfterLoss,
 			Generation: at.Generation, Pack: at.Pack, Offset: end, Length: size, Digest: stored.BucketDigests[i],
 		}
 	}

@@ -107,6 +107,18 @@ func (f Folder) upload(p *Pack) error {
 	return PutChecked(f.Store, f.packName(pack), p.data)
 }
 
+// markIfAfterLoss keeps the pack out of a loss that was accepted before it was written.
+func (f Folder) markIfAfterLoss(p *Pack) error {
+	if len(p.items) == 0 {
+		return nil
+	}
+	accepted, err := f.hasAcceptedLoss()
+	for _, at := range p.items {
+		at.AfterLoss = accepted
+	}
+	return err
+}
+
 // PutChecked writes an object, and reads it back.
 func PutChecked(store Store, name string, data []byte) error {
 	if err := store.Put(name, data); err != nil {
@@ -129,7 +141,7 @@ func (f Folder) Read(at *pb.Location) ([]byte, error) {
 	name := f.packName(at.Pack)
 	item, err := f.Store.Get(name, int64(at.Offset), int64(at.Length))
 	if err != nil {
-		return nil, err
+		return nil, packError{err, name, at.AfterLoss}
 	}
 	if !bytes.Equal(digestOf(item), at.Digest) {
 		return nil, damaged(name, fmt.Sprintf("the %d bytes at %d have another digest", at.Length, at.Offset))

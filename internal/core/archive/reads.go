@@ -31,27 +31,6 @@ var (
 	errBusy      = reason.Overloaded.Errorf("too many reads of the archive are waiting; slow down and try again")
 )
 
-// errGivenUp is the error of a read whose object is missing, once an operator has accepted the loss of the archive.
-var errGivenUp = reason.Unavailable.Errorf("the answer was in an archive that is lost, and has been given up")
-
-// GivenUpName is that of the object which records such a loss.
-func GivenUpName(generation uint32) string {
-	return GenerationFolder(generation) + "/accepted-loss.json"
-}
-
-// explain returns what the callers of a failed read get.
-func (f Folder) explain(cause error) error {
-	for generation := f.Generation; generation > 0 && errors.Is(cause, ErrMissing); generation-- {
-		if f.has(GivenUpName(generation)) == nil {
-			return errGivenUp
-		}
-	}
-	return unavailable(cause)
-}
-
-// IsGivenUp reports that a read has failed for good.
-func IsGivenUp(err error) bool { return errors.Is(err, errGivenUp) }
-
 func failureText(err error) string {
 	text := err.Error()
 	return strings.ToValidUTF8(text[:min(len(text), maxFailure)], "")

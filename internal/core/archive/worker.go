@@ -261,10 +261,12 @@ func (w *Worker) moveRoots() {
 // Upload has fill make a pack off the group's goroutine. It calls done once that is in the archive, or has failed.
 func (w *Worker) Upload(pack *Pack, fill func(), done func(error)) {
 	var err error
-	folder := w.folder
+	folder, mayMark := w.folder, w.host.Leader.Version() >= topology.SeventhVersion
 	w.start(uploadPoll, func() {
 		fill()
-		err = folder.upload(pack)
+		if err = folder.upload(pack); err == nil && mayMark {
+			err = folder.markIfAfterLoss(pack)
+		}
 	}, func() {
 		if err == nil && len(pack.items) > 0 {
 			w.auditor.notePack(pack.items[0].Pack)

@@ -3,8 +3,8 @@ package authority
 import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/core/outbox"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // This file says what a shard tells webhooks. The leader's side is in announcer.go.
@@ -17,8 +17,10 @@ const (
 )
 
 // announce queues the event of a final certificate, or of a later revision of it.
-func announce(to outbox.Outbox, root ident.Root, record *pb.RootRecord, revision uint32, timeMs int64) {
-	if to.Webhooks() == 0 || isUneventfulSeal(record) {
+func (m *machine) announce(root ident.Root, record *pb.RootRecord, revision uint32, timeMs int64) {
+	// A seal is revised only if it had an indeterminate carrier, which was announced.
+	isAmendment := revision > 0 && m.version >= topology.SeventhVersion
+	if m.outbox.Webhooks() == 0 || isUneventfulSeal(record) && !isAmendment {
 		return
 	}
 	event := &pb.Event{Type: eventFinal, TimeMs: timeMs, Revision: revision, Revocation: &apiv1.Revocation{
@@ -33,7 +35,7 @@ func announce(to outbox.Outbox, root ident.Root, record *pb.RootRecord, revision
 	if revision > 0 {
 		event.Type = eventRevised
 	}
-	to.Add(event)
+	m.outbox.Add(event)
 }
 
 // markStuck queues one event for each of the revokes that is still pending.

@@ -280,7 +280,7 @@ func (m *machine) finish(root ident.Root, record *pb.RootRecord, e evidence) {
 	m.recordSurvivors(root, record, e)
 	m.save(root, record)
 	m.pending.remove(root)
-	announce(m.outbox, root, record, 0, e.TimeMs)
+	m.announce(root, record, 0, e.TimeMs)
 	m.stream.Owe(root, e.TimeMs)
 	m.history.File(root, record, m.version)
 	m.reserveRoot(root, record, -1)

@@ -273,7 +273,7 @@ func (m *machine) lose(root ident.Root, u *unfinished, from *archive.Past, versi
 		Final: true, Forced: true, TimeMs: from.RestoredMs, KeyId: m.config.SigningKeyID,
 		CertificateFormat: certificateFormatAt(version),
 	})
-	announce(m.outbox, root, record, 0, from.RestoredMs)
+	m.announce(root, record, 0, from.RestoredMs)
 	m.addUnsigned(root, m.config.SigningKeyID)
 	m.unacknowledged.add(root)
 	m.history.File(root, record, version)

@@ -100,7 +100,7 @@ func (m *machine) storeRevisions(command *pb.StoreRevisions, timeMs int64) (foun
 			amended.Leaves = revisions.AmendedLeaves(amended.Leaves, stored)
 			record.Survivors = m.findSurvivors(root, record, amended)
 			m.save(root, record)
-			announce(m.outbox, root, record, r.Number, timeMs)
+			m.announce(root, record, r.Number, timeMs)
 			m.stream.Owe(root, timeMs)
 		}
 	}

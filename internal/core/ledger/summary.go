@@ -54,11 +54,15 @@ type Amendment struct {
 	TimeMs            int64
 }
 
-// Counts returns the tallies and amendments of some of the carriers, with no digest and no grounds.
+// Counts returns the tallies and amendments of some of the carriers, with no digest.
+// Of the grounds, it has those that name one of them.
 func (s Summary) Counts(wanted func(ident.Carrier) bool) Summary {
 	return Summary{
 		Chains:     slices.DeleteFunc(slices.Clone(s.Chains), func(c Chain) bool { return !wanted(c.Carrier) }),
 		Amendments: slices.DeleteFunc(slices.Clone(s.Amendments), func(a Amendment) bool { return !wanted(a.Carrier) }),
+		Grounds: slices.DeleteFunc(slices.Clone(s.Grounds), func(g Ground) bool {
+			return !g.HasNote() || !wanted(g.Carrier)
+		}),
 		Tallies: slices.DeleteFunc(slices.Clone(s.Tallies), func(t certificate.Tally) bool {
 			return !wanted(t.Carrier)
 		}),

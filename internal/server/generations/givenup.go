@@ -35,23 +35,19 @@ func (g *givenUp) message() []byte { return fmt.Appendf(nil, "%q %q", g.Cluster,
 // readGivenUp returns the newest record, which has all of the earlier ones, or nil if no loss was accepted.
 // There is an empty one beside the error for one that is damaged.
 func readGivenUp(store archive.Store, generation uint32, trust *certificate.Trust) (*givenUp, error) {
-	for ; generation > 0; generation-- {
-		name, g := archive.GivenUpName(generation), &givenUp{}
-		text, err := store.Get(name, 0, archive.MaxObject)
-		if errors.Is(err, archive.ErrMissing) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		err = json.Unmarshal(text, g)
-		keys := trust.Of(g.Cluster)
-		if err != nil || g.Objects != nil &&
-			(keys == nil || !archive.HasGivenUp(keys, g.KeyID, g.message(), g.Signature)) {
-			return &givenUp{}, fmt.Errorf("%s: %w, or the trust file lacks its key", name, archive.ErrDamaged)
-		}
-		return g, nil
+	name, text, err := archive.NewestGivenUp(store, generation)
+	if errors.Is(err, archive.ErrMissing) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	return nil, nil
+	g := &givenUp{}
+	err = json.Unmarshal(text, g)
+	keys := trust.Of(g.Cluster)
+	if err != nil || g.Objects != nil && (keys == nil || !archive.HasGivenUp(keys, g.KeyID, g.message(), g.Signature)) {
+		return &givenUp{}, fmt.Errorf("%s: %w, or the trust file lacks its key", name, archive.ErrDamaged)
+	}
+	return g, nil
 }
 
 // acceptLoss writes the empty record, unless the store has one.

@@ -83,7 +83,9 @@ type Location struct {
 	Offset uint32 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length uint32 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
 	// The start of the item's SHA-256.
-	Digest        []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The pack was written after an operator had accepted a loss of the archive. Since version 7.
+	AfterLoss     bool `protobuf:"varint,6,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *Location) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *Location) GetAfterLoss() bool {
+	if x != nil {
+		return x.AfterLoss
+	}
+	return false
 }
 
 // Describes one batch of a group's stream. Every replica makes the same.
@@ -1826,7 +1835,7 @@ var File_rootfence_internal_v1_archive_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/archive.proto\x12\x15rootfence.internal.v1\x1a!rootfence/internal/v1/stops.proto\"\x86\x01\n" +
+	"#rootfence/internal/v1/archive.proto\x12\x15rootfence.internal.v1\x1a!rootfence/internal/v1/stops.proto\"\xa5\x01\n" +
 	"\bLocation\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -1834,7 +1843,9 @@ const file_rootfence_internal_v1_archive_proto_rawDesc = "" +
 	"\x04pack\x18\x02 \x01(\x06R\x04pack\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\fR\x06digest\"\x8b\x02\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\x12\x1d\n" +
+	"\n" +
+	"after_loss\x18\x06 \x01(\bR\tafterLoss\"\x8b\x02\n" +
 	"\tBatchInfo\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12!\n" +

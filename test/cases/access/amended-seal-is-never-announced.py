@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A webhook that was told of a seal's indeterminate carrier gets `certificate.revised` once that is amended.
 
 --control stops the carrier in place of finishing it, so that its certificate is a stop's.

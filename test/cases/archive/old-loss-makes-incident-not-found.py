@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An archive's loss was once accepted. Later a pack is away for a moment, as during a move. An incident that needs it must be
 UNAVAILABLE, and `audit` must fail. With --control no loss was ever accepted."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A person settles a job's permit, the job finishes, and a seal takes it. The certificate that places the job must name
 the person. --control stops the job, and reads that certificate."""
 
