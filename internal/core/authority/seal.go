@@ -109,6 +109,8 @@ func (m *machine) endStop(id ident.Root, stop *pb.RootRecord, e evidence) {
 	}
 	if stop.Stop.IsSeal() {
 		m.endSeal(id, root, record, m.doubts(stop, e))
+	} else {
+		m.shortenList(id, stop, root, record)
 	}
 	m.manifests.Get(root, record).Unsealable = 0
 	m.noteEnding(root, record)

@@ -27,7 +27,8 @@ import (
 //
 // journal/stopping-one-carrier.md has the rules, and the models that check them.
 
-// maxStopsBytes bounds the lists in a root's record, which repeat a carrier for each stop of one of its ancestors.
+// maxStopsBytes bounds the lists in a root's record, which repeat a carrier for each stop of one of its ancestors
+// that is not final, or may be amended.
 const maxStopsBytes = 2 << 20
 
 // stopsFromReserve is the weight of the stops that one leader makes while a member is low on room. It is a small part
@@ -57,10 +58,12 @@ func firstStop(stops []*pb.StopRef, carrier ident.Carrier) ident.Root {
 	return ""
 }
 
+func answersForCarriers(stop *pb.StopRef) bool { return !stop.Seal && !stop.Partial }
+
 // operatorsStop is firstStop without the seals and the partial stops.
 func operatorsStop(stops []*pb.StopRef, carrier ident.Carrier) ident.Root {
 	for _, stop := range stops {
-		if !stop.Partial && !stop.Seal && stop.Carriers.Has(carrier) {
+		if answersForCarriers(stop) && stop.Carriers.Has(carrier) {
 			return viewRoot(stop.Id)
 		}
 	}
@@ -243,6 +246,21 @@ func (m *machine) addStop(
 		m.mover.NoteAdoption(id, a)
 	}
 	return result{cut: []ident.Root{id}}
+}
+
+// shortenList drops from a final stop's list in its root the carriers that an earlier stop answers for.
+// A stop that may be amended keeps them, since an amendment finds its certificates by those lists.
+func (m *machine) shortenList(id ident.Root, stop *pb.RootRecord, root ident.Root, record *pb.RootRecord) {
+	mayBeAmended := stop.Survivors == nil || stop.Survivors.Indeterminate > 0
+	if m.version < topology.SeventhVersion || stop.Stopped == nil || mayBeAmended {
+		return
+	}
+	at := slices.IndexFunc(record.Stops, func(ref *pb.StopRef) bool { return viewRoot(ref.Id) == id })
+	answered := carriersOfStops(&pb.RootRecord{Stops: record.Stops[:at]}, answersForCarriers)
+	left := record.Stops[at].Carriers.Without(func(c ident.Carrier) bool { return answered[c] })
+	record.Stops = slices.Clone(record.Stops) // Replies share the list.
+	record.Stops[at] = &pb.StopRef{Id: []byte(id), Carriers: left, Partial: stop.Stop.Partial}
+	m.save(root, record)
 }
 
 // drawStopID returns an id that belongs to this shard, and that no root has.

@@ -1,8 +1,8 @@
 # After one accepted loss, a pack that is away for a moment makes an incident NOT_FOUND, and `audit` exit 0
 
-Status: open.
+Status: fixed in part.
 
-**Found by** a tester of the operator's tools. No fix has been tried.
+**Found by** a tester of the operator's tools.
 
 **Kind.** Wrong answer.
 
@@ -12,8 +12,12 @@ Status: open.
 
 **Seen.** Every run. With no accepted loss, they are `UNAVAILABLE` and exit 1.
 
-**Cause.** `Folder.explain` in internal/core/archive/reads.go asks only whether accepted-loss.json exists.
+**Cause.** `Folder.explain` asked only whether accepted-loss.json exists.
 
-**A fix to try.** Go by its list of objects once it has one. Until then, give up only what was written before the loss.
+**Fix.** A read goes by that record's list once it has one. Until then, it gives up no pack that was written after the record, which the pack's locations say.
 
-**Test.** test/cases/archive/old-loss-makes-incident-not-found.py, which is expected to fail.
+**Cost.** From cluster version 7, each upload of a pack makes one more small read for each generation, and a location has one more field.
+
+**Open.** Until the record has its list, an older pack that is away for a moment still counts as lost, although the backup had it. Giving up only listed packs would make the audit log unreadable in a cluster that has accepted its loss only once.
+
+**Tests.** test/cases/archive/old-loss-makes-incident-not-found.py. test/cases/archive/accepted-backup-makes-incident-not-found.py is expected to fail.

@@ -1,8 +1,8 @@
 # A seal's certificate places a carrier on a person's word, and names no person
 
-Status: open.
+Status: fixed in part.
 
-**Found by** a tester of clients' records. No fix has been tried.
+**Found by** a tester of clients' records.
 
 **Kind.** Lesser promise.
 
@@ -12,8 +12,10 @@ Status: open.
 
 **Seen.** 3 runs of 3. The certificate of a stop of the same carrier names the person.
 
-**Cause.** `leafSource.summary` in internal/core/sink/leaf.go uses `Summary.Counts` for a seal, which drops the grounds. The root's grounds name a carrier only for its first 100 notes, and never for a declaration.
+**Cause.** `leafSource.summary` in internal/core/sink/leaf.go uses `Summary.Counts` for a seal, which dropped the grounds. The root's grounds name a carrier only for its first 100 notes, and never for a declaration.
 
-**A fix to try.** Keep the grounds that name one of the seal's carriers. The others would need a count for each carrier, or else the certificate and `verify` must say that a seal does not list them.
+**Fix.** A seal's leaf keeps the grounds that name one of its carriers.
 
-**Test.** test/cases/authority/seal-names-no-person.py, which is expected to fail.
+**Open.** It still lacks declarations, and settlements after the root's first 100 notes at a partition. Those need a stored count for each carrier, which was not tried. Reading the rows would make every seal wait for the archive.
+
+**Tests.** test/cases/authority/seal-names-no-person.py. test/cases/authority/seal-names-no-person-after-many-notes.py is expected to fail.

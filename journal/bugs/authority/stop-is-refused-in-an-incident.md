@@ -1,6 +1,6 @@
 # An authority that was low on disk refused every stop
 
-Status: fixed in part.
+Status: fixed.
 
 **Found by** a reading of the manual. The operator's only choice was then to revoke the whole root.
 
@@ -8,6 +8,7 @@ Status: fixed in part.
 
 **Fix.** While a member is low on room, a shard's leader makes stops that weigh up to 8 MiB in all, from the reserve's fixed 512 MiB. A new leader begins that count again.
 
-**Open.** A root whose stops list 2 MB of carriers still refuses more. Those lists are in its record, and would have to move to a table of their own.
+Nested stops were refused too, since the root's record listed a carrier again for each stopped ancestor, up to 2 MB. From version 7, a stop that is final and cannot be amended keeps only the carriers that no earlier stop has.
+The manual's limit of 2 MB stays for what is left.
 
-**Tests.** `TestStopsUseABoundedPartOfTheReserve`. [A case](../../../test/cases/authority/nested-stops-fill-their-root.py) shows what is open.
+**Tests.** `TestStopsUseABoundedPartOfTheReserve` and [a case](../../../test/cases/authority/nested-stops-fill-their-root.py).

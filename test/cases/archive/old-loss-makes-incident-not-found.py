@@ -2,6 +2,7 @@
 """An archive's loss was once accepted. Later a pack is away for a moment, as during a move. An incident that needs it must be
 UNAVAILABLE, and `audit` must fail. With --control no loss was ever accepted."""
 
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from rig import *
@@ -10,7 +11,7 @@ from rig import *
 def main(folder):
     archive, services = folder + "/a", [{"name": "payments", "handler": "payments", "partitions": 1}]
     c = Planned(folder + "/c", services, shards=1, archive={"location": archive, "afterMs": 500})
-    if not CONTROL:
+    if not CONTROL and "--backup" not in sys.argv:
         os.rename(archive, archive + "-lost")
         c.must_cli("archive", "set", archive, "--accept-loss", "--dir", c.dir)
     with ThreadPoolExecutor(4) as pool:
@@ -19,6 +20,8 @@ def main(folder):
     incident = c.ask("ListIncidents")["incidents"][0]["id"]
     wait_for(lambda: check_archive(archive, c.trust)[1].get("auditBlocks"), 40, "no block of the audit log has left")
     wait_for(lambda: check_archive(archive, c.trust)[1].get("certificates") == 600, 40, "the roots have not left")
+    if not CONTROL and "--backup" in sys.argv:
+        c.must_cli("archive", "set", archive, "--accept-loss", "--dir", c.dir)
 
     packs = archive + "/generation-1/authority.0/packs"
     os.rename(packs, folder + "/away")

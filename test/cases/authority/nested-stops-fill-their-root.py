@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Each of 130 ancestors of 9,000 jobs is stopped, from the youngest up. --control stops the oldest first."""
 
 from corerig import CONTROL, SERVICES, Cluster, main, need

@@ -3,6 +3,7 @@
 the person. --control stops the job, and reads that certificate."""
 
 import json
+import sys
 
 from corerig import CONTROL, Cluster, main, need, until
 
@@ -11,6 +12,11 @@ def scene():
     with Cluster(manifestLimit=16) as c:
         root = c.root("run")
         payer = c.spawn(root, "payer")
+        if "--many" in sys.argv:
+            other = c.spawn(root, "other")
+            for n, older in enumerate([c.admit(other, f"order-{n}")[1]["permit"] for n in range(100)]):
+                earlier = {"permit": older, "outcome": "failed", "note": f"no {n}"}
+                need(until(lambda w=earlier: c.call("SettlePermit", w)[0] is None, 30), "a permit was not settled")
         permit = c.admit(payer)[1]["permit"]
         word = {"permit": permit, "outcome": "failed", "note": "the bank has no such payment"}
         need(until(lambda: c.call("SettlePermit", word)[0] is None, 30), "the permit was not settled")

@@ -21,7 +21,7 @@ var stopMutants = []mutant{
 	{"tombstone-forgets-its-stops", []edit{
 		{"internal/core/shardarchive/records.go", "= stopsOfAdopted(record),", "= nil,"},
 	}},
-	{"seal-answers-a-stop", []edit{{shard + "stop.go", "!stop.Seal && stop.Carriers", "stop.Carriers"}}},
+	{"seal-answers-a-stop", []edit{{shard + "stop.go", "!stop.Seal && !stop.Partial", "!stop.Partial"}}},
 	{"stop-releases-nobody", []edit{
 		{shard + "stop.go", "GetGrants() > 0 {", "GetGrants() > 99 {"},
 	}},
