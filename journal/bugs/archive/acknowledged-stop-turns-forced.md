@@ -15,3 +15,4 @@ If an ancestor's stop had taken the named carrier first, the birth root's own no
 **Open.** A rebound carrier still gets the cautious `FORCED` for a stop from before version 7, and if the notes have only a stop's tombstone. The stop's own id and certificate stay acknowledged.
 
 **Tests.** [The case](../../../test/cases/archive/acknowledged-stop-turns-forced.py), [that of a rebound carrier](../../../test/cases/archive/restore-forces-rebound-carriers-stop.py) and `TestARestoredRootAnswersWithAStopOnlyForACarrierWithNoForgottenRoots`.
+[Another case](../../../test/cases/archive/restore-forces-older-stop.py) shows what is open.

@@ -2,14 +2,15 @@
 """A rebound carrier is stopped after its parent, under two live roots, and the cluster is lost. In the restored cluster
 the same call must give the same acknowledged stops. With --control the parent is not stopped."""
 
+import sys
+
 from rig import *
 
 
 def main(folder):
     archive = folder + "/a"
-    c = Cluster(
-        folder + "/c", "--services", "crm", "--shards", 1, "--partitions", 1, "--edges", 0, "--archive", archive
-    )
+    shape = ["--services", "crm", "--shards", 1, "--partitions", 1, "--edges", 0, "--archive", archive]
+    c = Cluster(folder + "/c", *shape, binary=os.environ["ROOTFENCE_0_6"] if "--older" in sys.argv else None)
     parent = c.spawn(c.root("first", ["crm"]), ["crm"])
     carrier = c.spawn(parent, ["crm"])
     c.root("second", ["crm"])
