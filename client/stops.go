@@ -39,3 +39,12 @@ func (c *Client) CheckCarrier(
 ) (*apiv1.CheckCarrierResponse, error) {
 	return c.reader("").CheckCarrier(ctx, request)
 }
+
+// CheckCarrier is the client's, for a token that may have only this service.
+func (s *Sink) CheckCarrier(ctx context.Context, r *apiv1.CheckCarrierRequest) (*apiv1.CheckCarrierResponse, error) {
+	_, narrowed, err := narrow(r.GetToken(), s.service)
+	if err != nil {
+		return nil, err
+	}
+	return s.client.CheckCarrier(ctx, &apiv1.CheckCarrierRequest{Token: narrowed, Service: s.service})
+}

@@ -52,6 +52,7 @@ func attemptOf(permit *apiv1.Permit) (Attempt, error) {
 		ExternalRef: permit.ExternalRef, HolderState: permit.HolderState, Awaited: permit.Fenced,
 		Suspended: permit.Suspended, KeyScope: scopeOfHolder(permit.Holder), permit: permit.Permit,
 		holder: permit.Holder, Traits: listed, Quiet: isQuiet(permit),
+		Root: ident.NewRoot(permit.Root, permit.Epoch),
 	}, err
 }
 

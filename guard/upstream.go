@@ -45,6 +45,8 @@ type Attempt struct {
 	VoidScope string
 	// Traits are for rootfence's own adapters.
 	Traits traits.Traits
+	// Root is for a Resolver: the one whose authority the attempt uses.
+	Root ident.Root
 	// HolderState is for a Resolver: ident.HolderAlive, ident.HolderSilent or ident.HolderStopped.
 	HolderState string
 	// Quiet says that its holder has not been heard for 0.7 s. That proves nothing: the holder may still be at work.

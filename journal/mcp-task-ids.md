@@ -82,4 +82,4 @@ A task whose session or process had gone got no second look at all, and its ques
 | **Require the task's date at the second look, unless the gateway can vouch for its own process** | Chosen. Both routes now share the function that does so |
 
 **The cost** falls on a server at a URL that both counts and forgets: its results are lost, and its permits wait for a person. The refusal names the remedy. A second look that merely fails gives `UNAVAILABLE`.
-The two cases of `TestTaskIDs` about a forgotten task failed before.
+The two cases of `TestTaskIDs` about a forgotten task failed before. test/cases/connectors/forgotten-short-task-loses-result.py shows the cost.

@@ -281,7 +281,9 @@ type CheckCarrierRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	// If the token is a sealed one, the service that it was sealed for.
-	SealedFor     string `protobuf:"bytes,2,opt,name=sealed_for,json=sealedFor,proto3" json:"sealed_for,omitempty"`
+	SealedFor string `protobuf:"bytes,2,opt,name=sealed_for,json=sealedFor,proto3" json:"sealed_for,omitempty"`
+	// If the token is narrowed and cannot spawn, a service that it is for.
+	Service       string `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,12 +332,20 @@ func (x *CheckCarrierRequest) GetSealedFor() string {
 	return ""
 }
 
+func (x *CheckCarrierRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
 type CheckCarrierResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The carrier's first root is revoked, and no other root holds it. False does not say that it may act.
 	Revoked bool `protobuf:"varint,1,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// The carrier will make no new effect: it is revoked, stopped or sealed.
-	Ended         bool `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`
+	Ended         bool                      `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`
+	Standing      *commonv1.CarrierStanding `protobuf:"bytes,3,opt,name=standing,proto3" json:"standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +392,13 @@ func (x *CheckCarrierResponse) GetEnded() bool {
 		return x.Ended
 	}
 	return false
+}
+
+func (x *CheckCarrierResponse) GetStanding() *commonv1.CarrierStanding {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
 }
 
 type SpawnRequest struct {
@@ -2666,14 +2683,16 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bservices\x18\x03 \x03(\tR\bservices\x12\x15\n" +
-	"\x05allow\x18\xc0\x02 \x03(\tR\x05allow\"J\n" +
+	"\x05allow\x18\xc0\x02 \x03(\tR\x05allow\"d\n" +
 	"\x13CheckCarrierRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1d\n" +
 	"\n" +
-	"sealed_for\x18\x02 \x01(\tR\tsealedFor\"F\n" +
+	"sealed_for\x18\x02 \x01(\tR\tsealedFor\x12\x18\n" +
+	"\aservice\x18\x03 \x01(\tR\aservice\"\x81\x01\n" +
 	"\x14CheckCarrierResponse\x12\x18\n" +
 	"\arevoked\x18\x01 \x01(\bR\arevoked\x12\x14\n" +
-	"\x05ended\x18\x02 \x01(\bR\x05ended\"[\n" +
+	"\x05ended\x18\x02 \x01(\bR\x05ended\x129\n" +
+	"\bstanding\x18\x03 \x01(\v2\x1d.rootfence.v1.CarrierStandingR\bstanding\"[\n" +
 	"\fSpawnRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x125\n" +
 	"\bcarriers\x18\x02 \x03(\v2\x19.rootfence.v1.CarrierSpecR\bcarriers\"6\n" +
@@ -2961,165 +2980,167 @@ var file_rootfence_v1_authority_proto_goTypes = []any{
 	nil,                                   // 43: rootfence.v1.RevokeRequest.LabelsEntry
 	nil,                                   // 44: rootfence.v1.Root.LabelsEntry
 	nil,                                   // 45: rootfence.v1.ListRootsRequest.LabelsEntry
-	(*commonv1.Error)(nil),                // 46: rootfence.v1.Error
-	(*commonv1.RootEpoch)(nil),            // 47: rootfence.v1.RootEpoch
-	(*commonv1.Revocation)(nil),           // 48: rootfence.v1.Revocation
-	(*commonv1.Receipt)(nil),              // 49: rootfence.v1.Receipt
-	(*RenewRequest)(nil),                  // 50: rootfence.v1.RenewRequest
-	(*FinishRequest)(nil),                 // 51: rootfence.v1.FinishRequest
-	(*FinishCarrierRequest)(nil),          // 52: rootfence.v1.FinishCarrierRequest
-	(*RevokeCarrierRequest)(nil),          // 53: rootfence.v1.RevokeCarrierRequest
-	(*UnblockRequest)(nil),                // 54: rootfence.v1.UnblockRequest
-	(*SuspendRequest)(nil),                // 55: rootfence.v1.SuspendRequest
-	(*ResumeRequest)(nil),                 // 56: rootfence.v1.ResumeRequest
-	(*SuspendServicesRequest)(nil),        // 57: rootfence.v1.SuspendServicesRequest
-	(*ResumeServicesRequest)(nil),         // 58: rootfence.v1.ResumeServicesRequest
-	(*ConfirmEndedRequest)(nil),           // 59: rootfence.v1.ConfirmEndedRequest
-	(*ListBlocksRequest)(nil),             // 60: rootfence.v1.ListBlocksRequest
-	(*ListServiceSuspensionsRequest)(nil), // 61: rootfence.v1.ListServiceSuspensionsRequest
-	(*commonv1.ListPermitsRequest)(nil),   // 62: rootfence.v1.ListPermitsRequest
-	(*GetActivityRequest)(nil),            // 63: rootfence.v1.GetActivityRequest
-	(*GetTopRequest)(nil),                 // 64: rootfence.v1.GetTopRequest
-	(*GetStopReportRequest)(nil),          // 65: rootfence.v1.GetStopReportRequest
-	(*ParseLabelsRequest)(nil),            // 66: rootfence.v1.ParseLabelsRequest
-	(*ListIncidentsRequest)(nil),          // 67: rootfence.v1.ListIncidentsRequest
-	(*GetIncidentRequest)(nil),            // 68: rootfence.v1.GetIncidentRequest
-	(*RenewResponse)(nil),                 // 69: rootfence.v1.RenewResponse
-	(*FinishCarrierResponse)(nil),         // 70: rootfence.v1.FinishCarrierResponse
-	(*UnblockResponse)(nil),               // 71: rootfence.v1.UnblockResponse
-	(*SuspendResponse)(nil),               // 72: rootfence.v1.SuspendResponse
-	(*ResumeResponse)(nil),                // 73: rootfence.v1.ResumeResponse
-	(*ServiceSuspensions)(nil),            // 74: rootfence.v1.ServiceSuspensions
-	(*ConfirmEndedResponse)(nil),          // 75: rootfence.v1.ConfirmEndedResponse
-	(*ListBlocksResponse)(nil),            // 76: rootfence.v1.ListBlocksResponse
-	(*commonv1.ListPermitsResponse)(nil),  // 77: rootfence.v1.ListPermitsResponse
-	(*Activity)(nil),                      // 78: rootfence.v1.Activity
-	(*Top)(nil),                           // 79: rootfence.v1.Top
-	(*StopReport)(nil),                    // 80: rootfence.v1.StopReport
-	(*ParseLabelsResponse)(nil),           // 81: rootfence.v1.ParseLabelsResponse
-	(*ListIncidentsResponse)(nil),         // 82: rootfence.v1.ListIncidentsResponse
-	(*GetIncidentResponse)(nil),           // 83: rootfence.v1.GetIncidentResponse
-	(*GetBundleResponse)(nil),             // 84: rootfence.v1.GetBundleResponse
+	(*commonv1.CarrierStanding)(nil),      // 46: rootfence.v1.CarrierStanding
+	(*commonv1.Error)(nil),                // 47: rootfence.v1.Error
+	(*commonv1.RootEpoch)(nil),            // 48: rootfence.v1.RootEpoch
+	(*commonv1.Revocation)(nil),           // 49: rootfence.v1.Revocation
+	(*commonv1.Receipt)(nil),              // 50: rootfence.v1.Receipt
+	(*RenewRequest)(nil),                  // 51: rootfence.v1.RenewRequest
+	(*FinishRequest)(nil),                 // 52: rootfence.v1.FinishRequest
+	(*FinishCarrierRequest)(nil),          // 53: rootfence.v1.FinishCarrierRequest
+	(*RevokeCarrierRequest)(nil),          // 54: rootfence.v1.RevokeCarrierRequest
+	(*UnblockRequest)(nil),                // 55: rootfence.v1.UnblockRequest
+	(*SuspendRequest)(nil),                // 56: rootfence.v1.SuspendRequest
+	(*ResumeRequest)(nil),                 // 57: rootfence.v1.ResumeRequest
+	(*SuspendServicesRequest)(nil),        // 58: rootfence.v1.SuspendServicesRequest
+	(*ResumeServicesRequest)(nil),         // 59: rootfence.v1.ResumeServicesRequest
+	(*ConfirmEndedRequest)(nil),           // 60: rootfence.v1.ConfirmEndedRequest
+	(*ListBlocksRequest)(nil),             // 61: rootfence.v1.ListBlocksRequest
+	(*ListServiceSuspensionsRequest)(nil), // 62: rootfence.v1.ListServiceSuspensionsRequest
+	(*commonv1.ListPermitsRequest)(nil),   // 63: rootfence.v1.ListPermitsRequest
+	(*GetActivityRequest)(nil),            // 64: rootfence.v1.GetActivityRequest
+	(*GetTopRequest)(nil),                 // 65: rootfence.v1.GetTopRequest
+	(*GetStopReportRequest)(nil),          // 66: rootfence.v1.GetStopReportRequest
+	(*ParseLabelsRequest)(nil),            // 67: rootfence.v1.ParseLabelsRequest
+	(*ListIncidentsRequest)(nil),          // 68: rootfence.v1.ListIncidentsRequest
+	(*GetIncidentRequest)(nil),            // 69: rootfence.v1.GetIncidentRequest
+	(*RenewResponse)(nil),                 // 70: rootfence.v1.RenewResponse
+	(*FinishCarrierResponse)(nil),         // 71: rootfence.v1.FinishCarrierResponse
+	(*UnblockResponse)(nil),               // 72: rootfence.v1.UnblockResponse
+	(*SuspendResponse)(nil),               // 73: rootfence.v1.SuspendResponse
+	(*ResumeResponse)(nil),                // 74: rootfence.v1.ResumeResponse
+	(*ServiceSuspensions)(nil),            // 75: rootfence.v1.ServiceSuspensions
+	(*ConfirmEndedResponse)(nil),          // 76: rootfence.v1.ConfirmEndedResponse
+	(*ListBlocksResponse)(nil),            // 77: rootfence.v1.ListBlocksResponse
+	(*commonv1.ListPermitsResponse)(nil),  // 78: rootfence.v1.ListPermitsResponse
+	(*Activity)(nil),                      // 79: rootfence.v1.Activity
+	(*Top)(nil),                           // 80: rootfence.v1.Top
+	(*StopReport)(nil),                    // 81: rootfence.v1.StopReport
+	(*ParseLabelsResponse)(nil),           // 82: rootfence.v1.ParseLabelsResponse
+	(*ListIncidentsResponse)(nil),         // 83: rootfence.v1.ListIncidentsResponse
+	(*GetIncidentResponse)(nil),           // 84: rootfence.v1.GetIncidentResponse
+	(*GetBundleResponse)(nil),             // 85: rootfence.v1.GetBundleResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
 	41, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
-	3,  // 1: rootfence.v1.SpawnRequest.carriers:type_name -> rootfence.v1.CarrierSpec
-	7,  // 2: rootfence.v1.SpawnResponse.carriers:type_name -> rootfence.v1.SpawnedCarrier
-	6,  // 3: rootfence.v1.SpawnCall.request:type_name -> rootfence.v1.SpawnRequest
-	9,  // 4: rootfence.v1.SpawnBatch.calls:type_name -> rootfence.v1.SpawnCall
-	7,  // 5: rootfence.v1.SpawnAnswer.carriers:type_name -> rootfence.v1.SpawnedCarrier
-	46, // 6: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
-	11, // 7: rootfence.v1.SpawnAnswers.answers:type_name -> rootfence.v1.SpawnAnswer
-	42, // 8: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
-	13, // 9: rootfence.v1.RebindBatchRequest.rebinds:type_name -> rootfence.v1.RebindRequest
-	17, // 10: rootfence.v1.RebindBatchResponse.answers:type_name -> rootfence.v1.RebindAnswer
-	46, // 11: rootfence.v1.RebindAnswer.error:type_name -> rootfence.v1.Error
-	47, // 12: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
-	43, // 13: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
-	48, // 14: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
-	48, // 15: rootfence.v1.RevokeEvent.revocations:type_name -> rootfence.v1.Revocation
-	31, // 16: rootfence.v1.RevokeEvent.certificate:type_name -> rootfence.v1.StreamedCertificate
-	49, // 17: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
-	47, // 18: rootfence.v1.StreamCertificatesRequest.roots:type_name -> rootfence.v1.RootEpoch
-	47, // 19: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
-	49, // 20: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
-	44, // 21: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
-	48, // 22: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
-	45, // 23: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
-	47, // 24: rootfence.v1.ListRootsRequest.before:type_name -> rootfence.v1.RootEpoch
-	36, // 25: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
-	39, // 26: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
-	0,  // 27: rootfence.v1.Authority.CreateRoot:input_type -> rootfence.v1.CreateRootRequest
-	1,  // 28: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
-	50, // 29: rootfence.v1.Authority.Renew:input_type -> rootfence.v1.RenewRequest
-	51, // 30: rootfence.v1.Authority.Finish:input_type -> rootfence.v1.FinishRequest
-	52, // 31: rootfence.v1.Authority.FinishCarrier:input_type -> rootfence.v1.FinishCarrierRequest
-	4,  // 32: rootfence.v1.Authority.CheckCarrier:input_type -> rootfence.v1.CheckCarrierRequest
-	6,  // 33: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
-	10, // 34: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
-	13, // 35: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
-	15, // 36: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
-	18, // 37: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
-	18, // 38: rootfence.v1.Authority.RevokeAndCertify:input_type -> rootfence.v1.RevokeRequest
-	53, // 39: rootfence.v1.Authority.RevokeCarrier:input_type -> rootfence.v1.RevokeCarrierRequest
-	54, // 40: rootfence.v1.Authority.Unblock:input_type -> rootfence.v1.UnblockRequest
-	55, // 41: rootfence.v1.Authority.Suspend:input_type -> rootfence.v1.SuspendRequest
-	56, // 42: rootfence.v1.Authority.Resume:input_type -> rootfence.v1.ResumeRequest
-	57, // 43: rootfence.v1.Authority.SuspendServices:input_type -> rootfence.v1.SuspendServicesRequest
-	58, // 44: rootfence.v1.Authority.ResumeServices:input_type -> rootfence.v1.ResumeServicesRequest
-	25, // 45: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
-	59, // 46: rootfence.v1.Authority.ConfirmEnded:input_type -> rootfence.v1.ConfirmEndedRequest
-	21, // 47: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
-	23, // 48: rootfence.v1.Authority.AttestExit:input_type -> rootfence.v1.AttestExitRequest
-	22, // 49: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
-	47, // 50: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
-	47, // 51: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
-	29, // 52: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
-	47, // 53: rootfence.v1.Authority.DescribeCertificate:input_type -> rootfence.v1.RootEpoch
-	30, // 54: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
-	32, // 55: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
-	34, // 56: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
-	47, // 57: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
-	37, // 58: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
-	60, // 59: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
-	61, // 60: rootfence.v1.Authority.ListServiceSuspensions:input_type -> rootfence.v1.ListServiceSuspensionsRequest
-	47, // 61: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
-	62, // 62: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	63, // 63: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
-	64, // 64: rootfence.v1.Authority.GetTop:input_type -> rootfence.v1.GetTopRequest
-	65, // 65: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
-	66, // 66: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
-	67, // 67: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
-	68, // 68: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
-	32, // 69: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
-	2,  // 70: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 71: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	69, // 72: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
-	19, // 73: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
-	70, // 74: rootfence.v1.Authority.FinishCarrier:output_type -> rootfence.v1.FinishCarrierResponse
-	5,  // 75: rootfence.v1.Authority.CheckCarrier:output_type -> rootfence.v1.CheckCarrierResponse
-	8,  // 76: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	12, // 77: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	14, // 78: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	16, // 79: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
-	19, // 80: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	20, // 81: rootfence.v1.Authority.RevokeAndCertify:output_type -> rootfence.v1.RevokeEvent
-	19, // 82: rootfence.v1.Authority.RevokeCarrier:output_type -> rootfence.v1.RevokeResponse
-	71, // 83: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
-	72, // 84: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
-	73, // 85: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
-	74, // 86: rootfence.v1.Authority.SuspendServices:output_type -> rootfence.v1.ServiceSuspensions
-	74, // 87: rootfence.v1.Authority.ResumeServices:output_type -> rootfence.v1.ServiceSuspensions
-	26, // 88: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	75, // 89: rootfence.v1.Authority.ConfirmEnded:output_type -> rootfence.v1.ConfirmEndedResponse
-	49, // 90: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
-	24, // 91: rootfence.v1.Authority.AttestExit:output_type -> rootfence.v1.AttestExitResponse
-	49, // 92: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
-	48, // 93: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	27, // 94: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	27, // 95: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
-	28, // 96: rootfence.v1.Authority.DescribeCertificate:output_type -> rootfence.v1.DescribeCertificateResponse
-	31, // 97: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
-	33, // 98: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	35, // 99: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	36, // 100: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	38, // 101: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	76, // 102: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
-	74, // 103: rootfence.v1.Authority.ListServiceSuspensions:output_type -> rootfence.v1.ServiceSuspensions
-	40, // 104: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	77, // 105: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	78, // 106: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
-	79, // 107: rootfence.v1.Authority.GetTop:output_type -> rootfence.v1.Top
-	80, // 108: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
-	81, // 109: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
-	82, // 110: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
-	83, // 111: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
-	84, // 112: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
-	70, // [70:113] is the sub-list for method output_type
-	27, // [27:70] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	46, // 1: rootfence.v1.CheckCarrierResponse.standing:type_name -> rootfence.v1.CarrierStanding
+	3,  // 2: rootfence.v1.SpawnRequest.carriers:type_name -> rootfence.v1.CarrierSpec
+	7,  // 3: rootfence.v1.SpawnResponse.carriers:type_name -> rootfence.v1.SpawnedCarrier
+	6,  // 4: rootfence.v1.SpawnCall.request:type_name -> rootfence.v1.SpawnRequest
+	9,  // 5: rootfence.v1.SpawnBatch.calls:type_name -> rootfence.v1.SpawnCall
+	7,  // 6: rootfence.v1.SpawnAnswer.carriers:type_name -> rootfence.v1.SpawnedCarrier
+	47, // 7: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
+	11, // 8: rootfence.v1.SpawnAnswers.answers:type_name -> rootfence.v1.SpawnAnswer
+	42, // 9: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
+	13, // 10: rootfence.v1.RebindBatchRequest.rebinds:type_name -> rootfence.v1.RebindRequest
+	17, // 11: rootfence.v1.RebindBatchResponse.answers:type_name -> rootfence.v1.RebindAnswer
+	47, // 12: rootfence.v1.RebindAnswer.error:type_name -> rootfence.v1.Error
+	48, // 13: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
+	43, // 14: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
+	49, // 15: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
+	49, // 16: rootfence.v1.RevokeEvent.revocations:type_name -> rootfence.v1.Revocation
+	31, // 17: rootfence.v1.RevokeEvent.certificate:type_name -> rootfence.v1.StreamedCertificate
+	50, // 18: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
+	48, // 19: rootfence.v1.StreamCertificatesRequest.roots:type_name -> rootfence.v1.RootEpoch
+	48, // 20: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
+	50, // 21: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
+	44, // 22: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
+	49, // 23: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
+	45, // 24: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
+	48, // 25: rootfence.v1.ListRootsRequest.before:type_name -> rootfence.v1.RootEpoch
+	36, // 26: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
+	39, // 27: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
+	0,  // 28: rootfence.v1.Authority.CreateRoot:input_type -> rootfence.v1.CreateRootRequest
+	1,  // 29: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
+	51, // 30: rootfence.v1.Authority.Renew:input_type -> rootfence.v1.RenewRequest
+	52, // 31: rootfence.v1.Authority.Finish:input_type -> rootfence.v1.FinishRequest
+	53, // 32: rootfence.v1.Authority.FinishCarrier:input_type -> rootfence.v1.FinishCarrierRequest
+	4,  // 33: rootfence.v1.Authority.CheckCarrier:input_type -> rootfence.v1.CheckCarrierRequest
+	6,  // 34: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
+	10, // 35: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
+	13, // 36: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
+	15, // 37: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
+	18, // 38: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
+	18, // 39: rootfence.v1.Authority.RevokeAndCertify:input_type -> rootfence.v1.RevokeRequest
+	54, // 40: rootfence.v1.Authority.RevokeCarrier:input_type -> rootfence.v1.RevokeCarrierRequest
+	55, // 41: rootfence.v1.Authority.Unblock:input_type -> rootfence.v1.UnblockRequest
+	56, // 42: rootfence.v1.Authority.Suspend:input_type -> rootfence.v1.SuspendRequest
+	57, // 43: rootfence.v1.Authority.Resume:input_type -> rootfence.v1.ResumeRequest
+	58, // 44: rootfence.v1.Authority.SuspendServices:input_type -> rootfence.v1.SuspendServicesRequest
+	59, // 45: rootfence.v1.Authority.ResumeServices:input_type -> rootfence.v1.ResumeServicesRequest
+	25, // 46: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
+	60, // 47: rootfence.v1.Authority.ConfirmEnded:input_type -> rootfence.v1.ConfirmEndedRequest
+	21, // 48: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
+	23, // 49: rootfence.v1.Authority.AttestExit:input_type -> rootfence.v1.AttestExitRequest
+	22, // 50: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
+	48, // 51: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
+	48, // 52: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
+	29, // 53: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
+	48, // 54: rootfence.v1.Authority.DescribeCertificate:input_type -> rootfence.v1.RootEpoch
+	30, // 55: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
+	32, // 56: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
+	34, // 57: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
+	48, // 58: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
+	37, // 59: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
+	61, // 60: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
+	62, // 61: rootfence.v1.Authority.ListServiceSuspensions:input_type -> rootfence.v1.ListServiceSuspensionsRequest
+	48, // 62: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
+	63, // 63: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	64, // 64: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
+	65, // 65: rootfence.v1.Authority.GetTop:input_type -> rootfence.v1.GetTopRequest
+	66, // 66: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
+	67, // 67: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
+	68, // 68: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
+	69, // 69: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
+	32, // 70: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
+	2,  // 71: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 72: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	70, // 73: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
+	19, // 74: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
+	71, // 75: rootfence.v1.Authority.FinishCarrier:output_type -> rootfence.v1.FinishCarrierResponse
+	5,  // 76: rootfence.v1.Authority.CheckCarrier:output_type -> rootfence.v1.CheckCarrierResponse
+	8,  // 77: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	12, // 78: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	14, // 79: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	16, // 80: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
+	19, // 81: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	20, // 82: rootfence.v1.Authority.RevokeAndCertify:output_type -> rootfence.v1.RevokeEvent
+	19, // 83: rootfence.v1.Authority.RevokeCarrier:output_type -> rootfence.v1.RevokeResponse
+	72, // 84: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
+	73, // 85: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
+	74, // 86: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
+	75, // 87: rootfence.v1.Authority.SuspendServices:output_type -> rootfence.v1.ServiceSuspensions
+	75, // 88: rootfence.v1.Authority.ResumeServices:output_type -> rootfence.v1.ServiceSuspensions
+	26, // 89: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	76, // 90: rootfence.v1.Authority.ConfirmEnded:output_type -> rootfence.v1.ConfirmEndedResponse
+	50, // 91: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	24, // 92: rootfence.v1.Authority.AttestExit:output_type -> rootfence.v1.AttestExitResponse
+	50, // 93: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	49, // 94: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	27, // 95: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	27, // 96: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
+	28, // 97: rootfence.v1.Authority.DescribeCertificate:output_type -> rootfence.v1.DescribeCertificateResponse
+	31, // 98: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
+	33, // 99: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	35, // 100: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	36, // 101: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	38, // 102: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	77, // 103: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
+	75, // 104: rootfence.v1.Authority.ListServiceSuspensions:output_type -> rootfence.v1.ServiceSuspensions
+	40, // 105: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	78, // 106: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	79, // 107: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
+	80, // 108: rootfence.v1.Authority.GetTop:output_type -> rootfence.v1.Top
+	81, // 109: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
+	82, // 110: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
+	83, // 111: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
+	84, // 112: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
+	85, // 113: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
+	71, // [71:114] is the sub-list for method output_type
+	28, // [28:71] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_authority_proto_init() }

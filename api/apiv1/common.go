@@ -17,6 +17,7 @@ type (
 	Declarations        = commonv1.Declarations
 	Receipt             = commonv1.Receipt
 	Permit              = commonv1.Permit
+	CarrierStanding     = commonv1.CarrierStanding
 	ListPermitsRequest  = commonv1.ListPermitsRequest
 	ListPermitsResponse = commonv1.ListPermitsResponse
 )

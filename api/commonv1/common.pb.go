@@ -1323,6 +1323,79 @@ func (x *Permit) GetSilenceMs() uint64 {
 	return 0
 }
 
+// What a carrier's first root knows of it. It is empty once the carrier has left the manifest, and is no fence.
+type CarrierStanding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has said that its work is over.
+	Finished bool `protobuf:"varint,1,opt,name=finished,proto3" json:"finished,omitempty"`
+	// An operator's stop has taken it.
+	Stopped bool `protobuf:"varint,2,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// Only a seal waits for it, and its root has refused nothing yet for want of the room that the seal will make.
+	SealCanWait bool `protobuf:"varint,3,opt,name=seal_can_wait,json=sealCanWait,proto3" json:"seal_can_wait,omitempty"`
+	// The other roots that hold it.
+	ReboundTo     []*RootEpoch `protobuf:"bytes,4,rep,name=rebound_to,json=reboundTo,proto3" json:"rebound_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CarrierStanding) Reset() {
+	*x = CarrierStanding{}
+	mi := &file_rootfence_v1_common_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CarrierStanding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CarrierStanding) ProtoMessage() {}
+
+func (x *CarrierStanding) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_common_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CarrierStanding.ProtoReflect.Descriptor instead.
+func (*CarrierStanding) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CarrierStanding) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
+}
+
+func (x *CarrierStanding) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
+func (x *CarrierStanding) GetSealCanWait() bool {
+	if x != nil {
+		return x.SealCanWait
+	}
+	return false
+}
+
+func (x *CarrierStanding) GetReboundTo() []*RootEpoch {
+	if x != nil {
+		return x.ReboundTo
+	}
+	return nil
+}
+
 type ListPermitsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every external service when empty. A sink lists only the services that it hosts.
@@ -1344,7 +1417,7 @@ type ListPermitsRequest struct {
 
 func (x *ListPermitsRequest) Reset() {
 	*x = ListPermitsRequest{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[10]
+	mi := &file_rootfence_v1_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1429,7 @@ func (x *ListPermitsRequest) String() string {
 func (*ListPermitsRequest) ProtoMessage() {}
 
 func (x *ListPermitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[10]
+	mi := &file_rootfence_v1_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1442,7 @@ func (x *ListPermitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPermitsRequest.ProtoReflect.Descriptor instead.
 func (*ListPermitsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListPermitsRequest) GetService() string {
@@ -1436,7 +1509,7 @@ type ListPermitsResponse struct {
 
 func (x *ListPermitsResponse) Reset() {
 	*x = ListPermitsResponse{}
-	mi := &file_rootfence_v1_common_proto_msgTypes[11]
+	mi := &file_rootfence_v1_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1521,7 @@ func (x *ListPermitsResponse) String() string {
 func (*ListPermitsResponse) ProtoMessage() {}
 
 func (x *ListPermitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_common_proto_msgTypes[11]
+	mi := &file_rootfence_v1_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1534,7 @@ func (x *ListPermitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPermitsResponse.ProtoReflect.Descriptor instead.
 func (*ListPermitsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_v1_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListPermitsResponse) GetPermits() []*Permit {
@@ -1638,7 +1711,13 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\vleft_behind\x18\x19 \x01(\tR\n" +
 	"leftBehind\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18( \x01(\x04R\tsilenceMs\"\xdf\x01\n" +
+	"silence_ms\x18( \x01(\x04R\tsilenceMs\"\xa3\x01\n" +
+	"\x0fCarrierStanding\x12\x1a\n" +
+	"\bfinished\x18\x01 \x01(\bR\bfinished\x12\x18\n" +
+	"\astopped\x18\x02 \x01(\bR\astopped\x12\"\n" +
+	"\rseal_can_wait\x18\x03 \x01(\bR\vsealCanWait\x126\n" +
+	"\n" +
+	"rebound_to\x18\x04 \x03(\v2\x17.rootfence.v1.RootEpochR\treboundTo\"\xdf\x01\n" +
 	"\x12ListPermitsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x19\n" +
@@ -1668,7 +1747,7 @@ func file_rootfence_v1_common_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_common_proto_rawDescData
 }
 
-var file_rootfence_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_rootfence_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_rootfence_v1_common_proto_goTypes = []any{
 	(*RootEpoch)(nil),           // 0: rootfence.v1.RootEpoch
 	(*Error)(nil),               // 1: rootfence.v1.Error
@@ -1680,8 +1759,9 @@ var file_rootfence_v1_common_proto_goTypes = []any{
 	(*Declarations)(nil),        // 7: rootfence.v1.Declarations
 	(*Receipt)(nil),             // 8: rootfence.v1.Receipt
 	(*Permit)(nil),              // 9: rootfence.v1.Permit
-	(*ListPermitsRequest)(nil),  // 10: rootfence.v1.ListPermitsRequest
-	(*ListPermitsResponse)(nil), // 11: rootfence.v1.ListPermitsResponse
+	(*CarrierStanding)(nil),     // 10: rootfence.v1.CarrierStanding
+	(*ListPermitsRequest)(nil),  // 11: rootfence.v1.ListPermitsRequest
+	(*ListPermitsResponse)(nil), // 12: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_common_proto_depIdxs = []int32{
 	2, // 0: rootfence.v1.Error.revocations:type_name -> rootfence.v1.Revocation
@@ -1691,12 +1771,13 @@ var file_rootfence_v1_common_proto_depIdxs = []int32{
 	3, // 4: rootfence.v1.Revocation.stop:type_name -> rootfence.v1.Stop
 	4, // 5: rootfence.v1.Suspension.others:type_name -> rootfence.v1.Suspension
 	7, // 6: rootfence.v1.Declarations.former:type_name -> rootfence.v1.Declarations
-	9, // 7: rootfence.v1.ListPermitsResponse.permits:type_name -> rootfence.v1.Permit
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0, // 7: rootfence.v1.CarrierStanding.rebound_to:type_name -> rootfence.v1.RootEpoch
+	9, // 8: rootfence.v1.ListPermitsResponse.permits:type_name -> rootfence.v1.Permit
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_common_proto_init() }
@@ -1710,7 +1791,7 @@ func file_rootfence_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_common_proto_rawDesc), len(file_rootfence_v1_common_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

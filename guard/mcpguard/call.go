@@ -185,6 +185,7 @@ type response struct {
 // fence runs the effect under a permit, and returns the response for the agent.
 func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) response {
 	var first *answer
+	var made task
 	act := func(ctx context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
 		talk.attempt = attempt.ID
 		sent := talk.attach(q.forServer(attempt.ID), attempt.Fenced)
@@ -192,7 +193,7 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 		if q.method == callTool {
 			defer g.starts.begin(q)()
 		}
-		sent.EndsInDoubt = effect.Read && attempt.Declarations.GetReadsHaveNoEffects()
+		sent.EndedAsRead = func(ctx context.Context) bool { return g.endedAsRead(ctx, effect, attempt) }
 		sent.MayWorkOn = func(reply toolserver.Reply) bool {
 			seen := observe(q.method, reply)
 			whole := guard.Observation{Kind: seen.Kind, Status: seen.Status, Header: seen.Header}
@@ -220,6 +221,8 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 		announced := announcedTask(reply.Result(), route)
 		first = newAnswer(reply, seen.Kind)
 		if seen.Kind == guard.Started {
+			made = newTask(announced, attempt)
+			g.known.tokens.Put(attempt.ID, q.token)
 			seen.ExternalRef = g.noteTask(first, attempt, effect.Voidable, route)
 			if first.Omitted && announced.ID != "" {
 				seen.ExternalRef = withheldRef(announced)
@@ -241,6 +244,12 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 	agentsKey := effect.Key
 	effect.Key = q.keyOfRound(agentsKey)
 	done, err := g.effects.Do(talk.agentWaits, effect, act)
+	if made.ID != "" {
+		g.known.noteOwner(made, done.GetReceipt())
+	}
+	if q.method == "tasks/update" && reason.Of(err) == reason.Suspended && talk.holdsSuspension(talk.agentWaits) {
+		return g.passInput(q)
+	}
 	meta := talk.noteDropped(mcpwire.Fields{metaKey: agentsKey})
 	if done != nil {
 		meta[metaOutcome], meta[metaReplayed] = done.Receipt.Outcome, done.Replayed
@@ -268,6 +277,18 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 	return replayed.response(q, meta)
 }
 
+// passInput gives a task its input under the task's own permit, since a suspension waits for the task's end.
+func (g *Gateway) passInput(q *request) response {
+	ctx, cancel := context.WithTimeout(g.streaming, g.timeout)
+	defer cancel()
+	reply, _, err := g.send(ctx, q, q.forServer(""))
+	if err != nil {
+		unsure := reason.OutcomeUnknown.Errorf("%v; ask whether the task still needs this input", err)
+		return response{message: refusal(q, unsure, mcpwire.Fields{})}
+	}
+	return newAnswer(reply, observe(q.method, reply).Kind).response(q, mcpwire.Fields{})
+}
+
 // send passes a request to the server. In the reply, tasks are the root's own, and have their handles.
 func (g *Gateway) send(
 	ctx context.Context, q *request, sent toolserver.Request,
@@ -284,7 +305,7 @@ func (g *Gateway) send(
 	if q.method == "tasks/list" && reply.Result() != nil {
 		reply = reply.Loaded()
 		reply.Response = reply.Response.With(mcpwire.Fields{
-			"result": g.known.ownOnly(q.client.Carrier.Birth, route, reply.Result()),
+			"result": g.ownOnly(ctx, q, route, reply.Result()),
 		})
 	}
 	return reply, route, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -53,8 +54,10 @@ func (g *Gateway) checkAuthority(ctx context.Context, carrierToken string) error
 type sinkView struct {
 	guard *guard.Guard
 	place *place
-	// holds has a context.CancelFunc for each of this gateway's holds, by its attempt.
+	// holds has a watchedHold for each of this gateway's holds, by its attempt.
 	holds sync.Map
+	// sealedHolds counts those that make a seal wait.
+	sealedHolds atomic.Int64
 
 	// One listing a second serves all who asked before it began.
 	mu     sync.Mutex
@@ -86,10 +89,12 @@ func (v *sinkView) openAttempts(ctx context.Context) (map[string]guard.Attempt, 
 	return v.open, v.err
 }
 
-func (v *sinkView) ListOpen(ctx context.Context) (stateOf func(string) toolserver.PermitState, ok bool) {
+func (v *sinkView) ListOpen(ctx context.Context) (find func(string) toolserver.Permit, ok bool) {
 	for ctx.Err() == nil {
 		if open, err := v.openAttempts(ctx); err == nil {
-			return func(attempt string) toolserver.PermitState { return permitState(open[attempt]) }, true
+			return func(attempt string) toolserver.Permit {
+				return toolserver.Permit{State: permitState(open[attempt]), Root: open[attempt].Root}
+			}, true
 		}
 	}
 	return nil, false

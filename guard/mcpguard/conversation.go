@@ -148,7 +148,7 @@ func (c *conversation) awaitAuthority(ctx context.Context) error {
 // holdsSuspension reports that a suspension, and no fence, waits for the permit of the call or of its task.
 // The suspension of a rebound carrier's new root does not wait for a permit under its first.
 func (c *conversation) holdsSuspension(ctx context.Context) bool {
-	open, _ := c.gateway.tasks.sink.openAttempts(ctx)
+	open, _ := c.gateway.sink.openAttempts(ctx)
 	for id, attempt := range open {
 		if id == c.attempt || c.request.task.ID != "" && taskOf(attempt).name() == c.request.task.name() {
 			return attempt.Suspended && !attempt.Awaited

@@ -23,6 +23,7 @@ import (
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
+	"github.com/rootfence/rootfence/guard/internal/recent"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
 	"github.com/rootfence/rootfence/internal/wire/inflight"
@@ -89,6 +90,7 @@ type Gateway struct {
 	guard   *guard.Guard
 	effects *gate.Gate
 	server  *toolserver.Server
+	sink    *sinkView
 	tasks   *taskResolver
 	timeout time.Duration
 	hosts   []string
@@ -101,6 +103,8 @@ type Gateway struct {
 	questions sync.Map
 	known     knownTasks
 	starts    taskStarts
+	// askingSince has when a fence first waited for the answer to a task's question, by the task's attempt.
+	askingSince recent.Map[time.Time]
 	// These bound the large requests that are being read: those with a valid token in a header, and all others.
 	knownSenders *inflight.Places
 	otherSenders chan struct{}
@@ -134,6 +138,7 @@ func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 	gateway.server, gateway.Handler = server, http.HandlerFunc(gateway.serve)
 	gateway.streaming, gateway.endStreams = context.WithCancel(context.Background())
 	gateway.place, gateway.stopNoting = sink.place, sink.place.note(ctx, g)
+	gateway.sink = sink
 	gateway.tasks = startResolver(sink, gateway)
 	return gateway, nil
 }
@@ -227,14 +232,14 @@ func (g *Gateway) post(w http.ResponseWriter, r *http.Request, client toolserver
 	out.stateless = q.stateless()
 	switch {
 	case q.method == "initialize" && !q.stateless():
-		result, session := initialize(g.server, q.params)
+		result, session := initialize(offer, g.server.NewStamp(), q.params)
 		w.Header().Set(mcpwire.SessionHeader, session)
-		g.respondFromOffer(out, q, mcpwire.Encode(result))
+		g.respondFromOffer(out, q, offer, mcpwire.Encode(result))
 	case q.method == "ping" && !q.stateless():
 		out.respond(mcpwire.Success(mcpwire.Fields{}))
 	case q.method == "server/discover" && q.stateless() && (offer.Discovered != nil || !offer.PrivateSessions):
 		// Otherwise a client falls back to a session, in which it can be told that the server's state is lost.
-		g.respondFromOffer(out, q, mcpwire.Encode(discover(offer)))
+		g.respondFromOffer(out, q, offer, mcpwire.Encode(discover(offer)))
 	case q.method == "tools/list" && (q.token == "" || !g.server.HasOwnTools(q.client.Agent)):
 		g.listTools(out, q, offer)
 	case q.method == "subscriptions/listen" && q.stateless():

@@ -91,8 +91,9 @@ func capabilities(offer *toolserver.Offer, stateless bool) mcpwire.Object {
 	return passed
 }
 
-func initialize(server *toolserver.Server, params mcpwire.Object) (result mcpwire.Object, session string) {
-	offer := server.Offer()
+func initialize(
+	offer *toolserver.Offer, stamp toolserver.Stamp, params mcpwire.Object,
+) (result mcpwire.Object, session string) {
 	greeted := greeting(offer, false)
 	version := greeted.Text("protocolVersion")
 	if version == "" {
@@ -103,7 +104,7 @@ func initialize(server *toolserver.Server, params mcpwire.Object) (result mcpwir
 	}
 	return greeted.Only("instructions").With(mcpwire.Fields{
 		"protocolVersion": version, "capabilities": capabilities(offer, false), "serverInfo": serverInfo(greeted),
-	}), newSession(version, params.Object("capabilities"), server.NewStamp())
+	}), newSession(version, params.Object("capabilities"), stamp)
 }
 
 func discover(offer *toolserver.Offer) mcpwire.Object {
@@ -121,13 +122,13 @@ func (g *Gateway) listTools(out *responder, q *request, offer *toolserver.Offer)
 	case page == nil:
 		out.respond(mcpwire.Failure(mcpwire.CodeInvalidParams, "the cursor is unknown; list from the first page", nil))
 	default:
-		g.respondFromOffer(out, q, page)
+		g.respondFromOffer(out, q, offer, page)
 	}
 }
 
 // respondFromOffer gives a result that was made from the gateway's own handshake with the server.
-func (g *Gateway) respondFromOffer(out *responder, q *request, result []byte) {
-	if masked, err := g.server.MaskAgain(result); err != nil {
+func (g *Gateway) respondFromOffer(out *responder, q *request, offer *toolserver.Offer, result []byte) {
+	if masked, err := g.server.MaskAgain(offer, result); err != nil {
 		out.respond(refusal(q, reason.Unavailable.Errorf("the server's answer is withheld: %v", err), mcpwire.Fields{}))
 	} else {
 		out.respondShared(masked)

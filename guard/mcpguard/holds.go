@@ -18,6 +18,9 @@ import (
 // holdScope is the void scope of a hold: a permit that is open while a stdio server's helpers run, or may come.
 const holdScope = "mcp/helpers"
 
+// maxSealedHolds bounds the holds that make seals wait, since each costs the gateway and the sink a heartbeat.
+const maxSealedHolds = 1024
+
 // kindMarks are the private parts of holds' void scopes. One that has seen helpers has none.
 var kindMarks = map[toolserver.HoldKind]string{
 	toolserver.MayGetHelpers: "hold=empty",
@@ -33,9 +36,24 @@ func holdsRevoke(effect guard.Effect, attempt guard.Attempt) bool {
 	return declared.NoEffects(attempt.Declarations, cmp.Or(effect.Call, effect.Operation)) == ""
 }
 
+// endedAsRead reports that a declaration, and no answer or person, has ended a call's permit. It is true in doubt.
+func (g *Gateway) endedAsRead(ctx context.Context, effect guard.Effect, attempt guard.Attempt) bool {
+	if !effect.Read || attempt.Declarations.GetReadsHaveNoEffects() {
+		return effect.Read
+	}
+	receipt, err := g.guard.LookUp(ctx, effect)
+	return err != nil || receipt.GetOutcome() == ident.Read.String()
+}
+
+// watchedHold is one whose work waits for a fence.
+type watchedHold struct {
+	token string
+	meet  context.CancelFunc
+}
+
 // Hold implements toolserver.Sink.
 func (v *sinkView) Hold(
-	ctx context.Context, carrierToken string, kind toolserver.HoldKind, while func(toolserver.Fence) toolserver.HoldEnd,
+	ctx context.Context, carrierToken string, kind toolserver.HoldKind, while func(toolserver.Held) toolserver.HoldEnd,
 ) error {
 	effect := guard.Effect{
 		Token: carrierToken, Key: gate.NewKey(), Operation: "helper processes", Call: token.NoCall,
@@ -45,16 +63,21 @@ func (v *sinkView) Hold(
 		effect.VoidScope = externalref.WithPrivate(effect.VoidScope, mark)
 	}
 	act := func(_ context.Context, attempt guard.Attempt, _ []byte) (guard.Result, error) {
-		live, end := context.WithCancel(attempt.Fenced())
+		life, end := context.WithCancel(context.Background())
 		defer end()
-		// The guard hears of a revoke, and the resolver also of a suspension.
+		fenced := attempt.Fenced()
+		// The guard hears of a revoke, and the resolver also of a suspension, or of a seal that can wait no longer.
 		fence := func() context.Context {
-			met, meet := context.WithCancel(live)
-			v.holds.Store(attempt.ID, meet)
+			met, meet := context.WithCancel(life)
+			v.holds.Store(attempt.ID, watchedHold{carrierToken, meet})
+			context.AfterFunc(fenced, func() {
+				v.outlastSeal(met, carrierToken)
+				meet()
+			})
 			return met
 		}
 		defer v.holds.Delete(attempt.ID)
-		switch while(fence) {
+		switch while(toolserver.Held{Attempt: attempt.ID, Fence: fence, FencedOrSealed: fenced.Done()}) {
 		case toolserver.HelpersEnded:
 			return guard.Result{}, nil
 		case toolserver.NoHelpersCame:
@@ -69,11 +92,24 @@ func (v *sinkView) Hold(
 	return err
 }
 
+// outlastSeal returns at once, unless only a seal that can wait has fenced the hold. It then returns when ctx ends.
+func (v *sinkView) outlastSeal(ctx context.Context, carrierToken string) {
+	if ctx.Err() != nil || !v.sealCanWait(ctx, carrierToken) {
+		return
+	}
+	defer v.sealedHolds.Add(-1)
+	if v.sealedHolds.Add(1) <= maxSealedHolds {
+		<-ctx.Done()
+	}
+}
+
 // resolveHold tells a hold of this gateway that it is waited for, and ends one whose gateway has died.
 // A gateway's lock proves it dead only once its servers' supervisors have ended too.
-func (v *sinkView) resolveHold(attempt guard.Attempt) guard.Resolution {
-	if end, own := v.holds.Load(attempt.ID); own && (attempt.Awaited || attempt.Suspended) {
-		end.(context.CancelFunc)()
+func (v *sinkView) resolveHold(ctx context.Context, attempt guard.Attempt) guard.Resolution {
+	if found, own := v.holds.Load(attempt.ID); own {
+		if h := found.(watchedHold); attempt.Suspended || attempt.Awaited && !v.sealCanWait(ctx, h.token) {
+			h.meet()
+		}
 	}
 	switch mark := externalref.Private(attempt.VoidScope); {
 	case attempt.HolderState != ident.HolderStopped || attempt.ExternalRef != "":

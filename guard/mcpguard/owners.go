@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/recent"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
@@ -24,12 +25,18 @@ const handleMark = "~rf~"
 var (
 	errNotOwnTask = reason.NotFound.Errorf("this carrier has no such task; use the id that its call returned")
 	errTaskLost   = reason.NotFound.Errorf("%v; find out by other means how it ended", toolserver.ErrTaskLost)
+
+	errOwnerUnknown = reason.Unavailable.Errorf("the gateway could not find out whose task this is; try again")
 )
 
 // task is one that a root made. A server sees all agents as one client, so it cannot tell whose a task is.
 type task struct {
 	toolserver.Task
-	root ident.Root
+	// root is the maker's birth root, within which the task has its names.
+	root  ident.Root
+	maker ident.Carrier
+	// under is the root of its permit, which owns it. It is "" until the sink has said so.
+	under ident.Root
 	// handle is the id that agents know it by. It has the key and the digest of the call, so
 	// that any gateway can have the sink replay the call, and learn from that whose task it is.
 	handle string
@@ -54,7 +61,10 @@ func (t task) hasTakenIDOf(asked task) bool {
 
 func newTask(at toolserver.Task, by guard.Attempt) task {
 	call := base64.RawURLEncoding.EncodeToString(slices.Concat(by.PayloadDigest, []byte(by.Key)))
-	return task{Task: at, root: by.Carrier.Birth, handle: at.ID + handleMark + call, tool: by.Operation}
+	return task{
+		Task: at, root: by.Carrier.Birth, maker: by.Carrier, under: by.Root,
+		handle: at.ID + handleMark + call, tool: by.Operation,
+	}
 }
 
 // callOf returns the call that a handle names. It has no Key if the text is no handle.
@@ -73,6 +83,10 @@ type knownTasks struct {
 	byName recent.Map[task]
 	// byPlace has the last task that the server gave an id to in a session or a run, since ids may start again.
 	byPlace recent.Map[task]
+	// tokens has the token with which this gateway made each task, by the task's attempt.
+	tokens recent.Map[string]
+	// holdings has the pairs of a carrier and a root to which it is known to have been rebound.
+	holdings recent.Map[struct{}]
 }
 
 func placeOf(route toolserver.Route, id string) string { return route.Run + route.Session + "\n" + id }
@@ -80,6 +94,23 @@ func placeOf(route toolserver.Route, id string) string { return route.Run + rout
 func (k *knownTasks) remember(t task) {
 	k.byName.Put(t.name(), t)
 	k.byName.Put(string(t.root)+"\n"+t.ID, t)
+	if _, taken := k.named(t.under, t.handle); t.under != "" && !taken {
+		k.byName.Put(string(t.under)+"\n"+t.handle, t)
+	}
+}
+
+// tokenOf returns "" for a task that another gateway made.
+func (k *knownTasks) tokenOf(attempt guard.Attempt) string {
+	carrierToken, _ := k.tokens.Get(attempt.ID)
+	return carrierToken
+}
+
+// noteOwner takes a task's root from the receipt of its call, which may be nil.
+func (k *knownTasks) noteOwner(made task, receipt *apiv1.Receipt) {
+	if t, known := k.byName.Get(made.name()); known && t.maker == made.maker && receipt.GetRoot() != "" {
+		t.under = ident.NewRoot(receipt.Root, receipt.Epoch)
+		k.remember(t)
+	}
 }
 
 func (k *knownTasks) named(root ident.Root, name string) (task, bool) {
@@ -90,13 +121,13 @@ func (k *knownTasks) named(root ident.Root, name string) (task, bool) {
 func (g *Gateway) findTask(ctx context.Context, q *request) (t task, err error) {
 	name := q.params.Text("taskId")
 	t, known := g.known.named(q.client.Carrier.Birth, name)
-	if !known {
+	if !known || t.under == "" && t.maker != q.client.Carrier {
 		if t, err = g.askSinkForTask(ctx, q, name); err != nil {
 			return t, err
 		}
 		g.known.remember(t)
 	}
-	return t, cmp.Or(g.known.checkKeepsID(t), q.scope.Check(t.call()))
+	return t, cmp.Or(g.checkOwner(ctx, q, t), g.known.checkKeepsID(t), q.scope.Check(t.call()))
 }
 
 // checkKeepsID returns an error if a later task is known to have this one's id.
@@ -117,7 +148,10 @@ func (g *Gateway) askSinkForTask(ctx context.Context, q *request, name string) (
 		call.Token = q.token
 		done, _, err := g.tryPermit(ctx, call)
 		if made := restore(done.GetReceipt().GetResult()).Task; made != nil {
-			return task{Task: *made, root: root, handle: name, tool: done.Receipt.Operation}, nil
+			return task{
+				Task: *made, root: root, maker: q.client.Carrier, handle: name, tool: done.Receipt.Operation,
+				under: ident.NewRoot(done.Receipt.Root, done.Receipt.Epoch),
+			}, nil
 		}
 		if !slices.Contains([]reason.Reason{"", reason.KeyReused, reason.InProgress}, reason.Of(err)) {
 			return task{}, err
@@ -127,12 +161,13 @@ func (g *Gateway) askSinkForTask(ctx context.Context, q *request, name string) (
 	}
 	open, err := g.guard.OpenAttempts(ctx, root.Name())
 	for _, attempt := range open {
-		if t := taskOf(attempt); t.ID != "" && t.root == root && (t.handle == name || t.ID == name) {
+		t := taskOf(attempt)
+		if t.ID != "" && (t.handle == name && (t.root == root || t.under == root) || t.ID == name && t.root == root) {
 			return t, nil
 		}
 	}
 	if err != nil {
-		return task{}, reason.Unavailable.Errorf("the gateway could not find out whose task this is; try again")
+		return task{}, errOwnerUnknown
 	}
 	return task{}, errNotOwnTask
 }
@@ -171,13 +206,19 @@ func (k *knownTasks) withHandles(root ident.Root, message mcpwire.Object) mcpwir
 }
 
 // ownOnly returns a result of tasks/list without other roots' tasks, which a server may show in any session.
-func (k *knownTasks) ownOnly(root ident.Root, route toolserver.Route, list mcpwire.Object) mcpwire.Object {
+func (g *Gateway) ownOnly(ctx context.Context, q *request, route toolserver.Route, list mcpwire.Object) mcpwire.Object {
 	var all []mcpwire.Object
 	_ = json.Unmarshal(list["tasks"], &all)
 	own := []mcpwire.Object{}
 	for _, listed := range all {
-		t, ok := k.byPlace.Get(placeOf(route, listed.Text("taskId")))
-		if ok && t.root == root && (!t.HasShortID() || t.HasDateOf(listed)) {
+		t, ok := g.known.byPlace.Get(placeOf(route, listed.Text("taskId")))
+		if !ok || t.root != q.client.Carrier.Birth || t.HasShortID() && !t.HasDateOf(listed) {
+			continue
+		}
+		if owned, known := g.known.byName.Get(t.name()); known {
+			t.under = owned.under
+		}
+		if g.checkOwner(ctx, q, t) == nil {
 			own = append(own, renamed(listed, t.handleFor))
 		}
 	}

@@ -92,10 +92,11 @@ func (g *Gateway) noteTask(a *answer, attempt guard.Attempt, voidable bool, rout
 
 // taskResolver settles a permit once its task has ended. It cannot void a call, so it leaves all others open.
 type taskResolver struct {
-	server *toolserver.Server
-	sink   *sinkView
-	known  *knownTasks
-	vouch  func(t task, method string) func(context.Context) error
+	server       *toolserver.Server
+	sink         *sinkView
+	known        *knownTasks
+	vouch        func(t task, method string) func(context.Context) error
+	mayGetAnswer func(context.Context, guard.Attempt) bool
 	// ended has the final answer of each task that watch saw end, by its attempt.
 	ended   recent.Map[guard.Result]
 	life    context.Context
@@ -104,7 +105,7 @@ type taskResolver struct {
 }
 
 func startResolver(sink *sinkView, g *Gateway) *taskResolver {
-	r := &taskResolver{server: g.server, sink: sink, known: &g.known, vouch: g.vouch}
+	r := &taskResolver{server: g.server, sink: sink, known: &g.known, vouch: g.vouch, mayGetAnswer: g.mayGetAnswer}
 	r.life, r.end = context.WithCancel(context.Background())
 	r.workers.SetLimit(1 + maxWatched)
 	r.workers.Go(func() error {
@@ -127,7 +128,7 @@ func (r *taskResolver) watch(attempt string, t task, lifetime time.Duration) {
 		ctx, cancel := context.WithDeadline(r.life, expiry.Add(shortLifetime))
 		defer cancel()
 		for left := lifetime; pause.For(ctx, max(left/2, minWatchInterval)); {
-			seen, err := r.observeTask(ctx, t, false)
+			seen, err := r.observeTask(ctx, t, func() bool { return false })
 			switch left = time.Until(expiry); {
 			case err == nil && seen.Kind != guard.Started:
 				r.ended.Put(attempt, seen)
@@ -147,7 +148,7 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 		return guard.Resolution{Outcome: ident.Failed}, nil
 	}
 	if isHold(attempt) {
-		return r.sink.resolveHold(attempt), nil
+		return r.sink.resolveHold(ctx, attempt), nil
 	}
 	t := taskOf(attempt)
 	ref := t.Task
@@ -162,7 +163,7 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 	var err error
 	seen, ended := r.ended.Get(attempt.ID)
 	if !ended {
-		seen, err = r.observeTask(ctx, t, attempt.Awaited)
+		seen, err = r.observeTask(ctx, t, func() bool { return attempt.Awaited && !r.mayGetAnswer(ctx, attempt) })
 	}
 	if errors.Is(err, errUndeclinable) {
 		// It can never end by itself. Nobody knows what it did before it asked.
@@ -172,6 +173,10 @@ func (r *taskResolver) Resolve(ctx context.Context, attempt guard.Attempt) (guar
 	if err == nil && seen.Kind != guard.Started && ref.Run != "" {
 		// The process may be killed now, and could not be asked again.
 		r.ended.Put(attempt.ID, seen)
+		wouldKill := attempt.Awaited && !attempt.Suspended && r.server.HasHelpers(ref)
+		if wouldKill && r.sink.sealCanWait(ctx, r.known.tokenOf(attempt)) {
+			return guard.Resolution{Outcome: ident.Open}, nil
+		}
 		if err = r.server.AfterTask(ctx, ref, attempt.ID, attempt.Carrier, attempt.Awaited); unseenHelpers {
 			err = errAnothersHelpers
 		}
@@ -197,22 +202,23 @@ func (r *taskResolver) ask(ctx context.Context, t task, method string, params mc
 	return reply.Response, err
 }
 
-// observeTask returns what the task's final answer shows, or the kind Started. It declines a fenced agent's questions.
-func (r *taskResolver) observeTask(ctx context.Context, t task, fenced bool) (guard.Result, error) {
+// observeTask returns what the task's final answer shows, or the kind Started. It declines an orphan's questions.
+func (r *taskResolver) observeTask(ctx context.Context, t task, isOrphan func() bool) (guard.Result, error) {
 	working := guard.Result{Kind: guard.Started}
 	if !t.IsUnmistakable() {
 		return working, errMistakable
 	}
 	response, err := r.ask(ctx, t, "tasks/get", nil)
 	state := response.Object("result")
+	declines := state.Text("status") == "input_required" && isOrphan()
 	switch {
 	case err != nil:
 		return working, err
 	case state == nil:
 		return working, fmt.Errorf("tasks/get was answered with %.200s", response["error"])
-	case fenced && state.Text("status") == "input_required" && t.HasShortID():
+	case declines && t.HasShortID():
 		return working, errUndeclinable
-	case fenced && state.Text("status") == "input_required" && t.Version == mcpwire.Stateless:
+	case declines && t.Version == mcpwire.Stateless:
 		responses := mcpwire.Fields{}
 		for name, question := range state.Object("inputRequests") {
 			if mcpwire.AsObject(question).Method() != "elicitation/create" {
@@ -225,7 +231,7 @@ func (r *taskResolver) observeTask(ctx context.Context, t task, fenced bool) (gu
 			err = fmt.Errorf("tasks/update was answered with %.200s", response["error"])
 		}
 		return working, err
-	case fenced && state.Text("status") == "input_required":
+	case declines:
 		// The server puts its questions to whoever asks for the result, and the gateway answers them with errors.
 		_, err = r.ask(ctx, t, "tasks/result", nil)
 		return working, err

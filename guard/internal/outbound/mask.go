@@ -163,11 +163,16 @@ func (c *Credential) Mask(text []byte) []byte {
 // held a value that may be a secret or may be data, so that neither form of it is right to pass.
 func (c *Credential) MaskSecrets(text []byte) error {
 	behind := c.secrets.subscription.catchUp()
+	return cmp.Or(c.MaskKnown(text), behind)
+}
+
+// MaskKnown is MaskSecrets with no wait for news. It is for a text that is older than a MaskSecrets which succeeded.
+func (c *Credential) MaskKnown(text []byte) error {
 	spans, _, err := c.latest().find(text)
 	for _, span := range spans {
 		overwrite(text[span[0]:span[1]])
 	}
-	return cmp.Or(err, behind)
+	return err
 }
 
 // endOfSafe returns where a secret that goes on after the text could begin.

@@ -95,6 +95,9 @@ func (m *machine) getEnded(request *pb.GetEnded) *pb.Ended {
 		if m.hasStopOrder(carrier) {
 			out.Stopping = append(out.Stopping, uint32(i))
 		}
+		if request.WithStanding && i == len(request.Carriers)-1 {
+			out.Standing = m.standingOf(carrier)
+		}
 	}
 	return out
 }

@@ -68,6 +68,7 @@ func (m *machine) makeRoom(root ident.Root, record *pb.RootRecord, room int) err
 	if m.noteIfCrowded(root, record, room); room >= 0 {
 		return nil
 	}
+	m.noteNeededSeals(root, record)
 	for _, stop := range record.Stops {
 		if m.isPending(stop) && len(m.peek(viewRoot(stop.Id)).Stop.Ordinals) > 0 { // Those are its unshared carriers.
 			id := viewRoot(stop.Id).Name()

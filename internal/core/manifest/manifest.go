@@ -32,6 +32,8 @@ type Manifest struct {
 	// Unsealable counts those that had ended, and had to stay.
 	NothingToSeal bool
 	Unsealable    int
+	// NeededSeals has the seals that were pending when the root last refused a request for want of room. It is a hint.
+	NeededSeals []ident.Root
 	// index is an open-addressed table of places, by identity. Above each are some bits of the hash,
 	// which spare a search the reading of other entries.
 	index []uint32

@@ -39,7 +39,7 @@ func (a *Server) Renew(ctx context.Context, r *apiv1.RenewRequest) (*apiv1.Renew
 }
 
 // bearerOf opens a call that needs a token and no key.
-func (a *Server) bearerOf(text string) (ident.Carrier, error) {
+func (a *Server) bearerOf(text, audience string) (ident.Carrier, error) {
 	if !a.config.Authority {
 		return ident.Carrier{}, errNoAuthority
 	}
@@ -47,12 +47,12 @@ func (a *Server) bearerOf(text string) (ident.Carrier, error) {
 	if err != nil {
 		return ident.Carrier{}, err
 	}
-	return own.Carrier, a.config.Keyring.Verify(own, token.Authority)
+	return own.Carrier, a.config.Keyring.Verify(own, audience)
 }
 
 // Finish implements apiv1.AuthorityServer.
 func (a *Server) Finish(ctx context.Context, r *apiv1.FinishRequest) (*apiv1.RevokeResponse, error) {
-	own, err := a.bearerOf(r.Token)
+	own, err := a.bearerOf(r.Token, token.Authority)
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/token"
 )
 
 // RevokeCarrier implements apiv1.AuthorityServer.
@@ -131,7 +132,7 @@ func (a *Server) stopUnder(root ident.Root, request *pb.StopCarrier, until time.
 func (a *Server) FinishCarrier(
 	ctx context.Context, r *apiv1.FinishCarrierRequest,
 ) (*apiv1.FinishCarrierResponse, error) {
-	carrier, err := a.bearerOf(r.Token)
+	carrier, err := a.bearerOf(r.Token, token.Authority)
 	if err := cmp.Or(err, a.requireSixthVersion("the finish of a carrier")); err != nil {
 		return nil, err
 	}

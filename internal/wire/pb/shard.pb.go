@@ -1044,6 +1044,7 @@ func (x *Revocations) GetRevocations() []*commonv1.Revocation {
 type GetEnded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Carriers      [][]byte               `protobuf:"bytes,1,rep,name=carriers,proto3" json:"carriers,omitempty"`
+	WithStanding  bool                   `protobuf:"varint,420,opt,name=with_standing,json=withStanding,proto3" json:"with_standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1085,6 +1086,13 @@ func (x *GetEnded) GetCarriers() [][]byte {
 	return nil
 }
 
+func (x *GetEnded) GetWithStanding() bool {
+	if x != nil {
+		return x.WithStanding
+	}
+	return false
+}
+
 type Ended struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order: whether the carrier's birth root is cut, and no other root holds it.
@@ -1094,7 +1102,9 @@ type Ended struct {
 	// For each of the roots among them that has stopped adopted carriers, those carriers.
 	Stopped []*Subset `protobuf:"bytes,400,rep,name=stopped,proto3" json:"stopped,omitempty"`
 	// The places of the carriers that a stop has named, and that get no other root, ascending.
-	Stopping      []uint32 `protobuf:"varint,401,rep,packed,name=stopping,proto3" json:"stopping,omitempty"`
+	Stopping []uint32 `protobuf:"varint,401,rep,packed,name=stopping,proto3" json:"stopping,omitempty"`
+	// With with_standing: that of the last carrier. A node of release 0.6.0 leaves it out.
+	Standing      *commonv1.CarrierStanding `protobuf:"bytes,420,opt,name=standing,proto3" json:"standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1153,6 +1163,13 @@ func (x *Ended) GetStopped() []*Subset {
 func (x *Ended) GetStopping() []uint32 {
 	if x != nil {
 		return x.Stopping
+	}
+	return nil
+}
+
+func (x *Ended) GetStanding() *commonv1.CarrierStanding {
+	if x != nil {
+		return x.Standing
 	}
 	return nil
 }
@@ -2506,14 +2523,16 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"CheckRoots\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\"I\n" +
 	"\vRevocations\x12:\n" +
-	"\vrevocations\x18\x01 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"&\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"L\n" +
 	"\bGetEnded\x12\x1a\n" +
-	"\bcarriers\x18\x01 \x03(\fR\bcarriers\"\x92\x01\n" +
+	"\bcarriers\x18\x01 \x03(\fR\bcarriers\x12$\n" +
+	"\rwith_standing\x18\xa4\x03 \x01(\bR\fwithStanding\"\xce\x01\n" +
 	"\x05Ended\x12\x14\n" +
 	"\x05ended\x18\x01 \x03(\bR\x05ended\x12\x1c\n" +
 	"\tsuspended\x18d \x03(\rR\tsuspended\x128\n" +
 	"\astopped\x18\x90\x03 \x03(\v2\x1d.rootfence.internal.v1.SubsetR\astopped\x12\x1b\n" +
-	"\bstopping\x18\x91\x03 \x03(\rR\bstopping\"\x8a\x01\n" +
+	"\bstopping\x18\x91\x03 \x03(\rR\bstopping\x12:\n" +
+	"\bstanding\x18\xa4\x03 \x01(\v2\x1d.rootfence.v1.CarrierStandingR\bstanding\"\x8a\x01\n" +
 	"\x03Pin\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
@@ -2650,65 +2669,66 @@ func file_rootfence_internal_v1_shard_proto_rawDescGZIP() []byte {
 var file_rootfence_internal_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_rootfence_internal_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_rootfence_internal_v1_shard_proto_goTypes = []any{
-	(Tie)(0),                       // 0: rootfence.internal.v1.Tie
-	(*Empty)(nil),                  // 1: rootfence.internal.v1.Empty
-	(*Authorize)(nil),              // 2: rootfence.internal.v1.Authorize
-	(*Rights)(nil),                 // 3: rootfence.internal.v1.Rights
-	(*Spawns)(nil),                 // 4: rootfence.internal.v1.Spawns
-	(*Spawn)(nil),                  // 5: rootfence.internal.v1.Spawn
-	(*SpawnReplies)(nil),           // 6: rootfence.internal.v1.SpawnReplies
-	(*SpawnReply)(nil),             // 7: rootfence.internal.v1.SpawnReply
-	(*RootLayouts)(nil),            // 8: rootfence.internal.v1.RootLayouts
-	(*Rebinds)(nil),                // 9: rootfence.internal.v1.Rebinds
-	(*Rebind)(nil),                 // 10: rootfence.internal.v1.Rebind
-	(*CarrierResultsList)(nil),     // 11: rootfence.internal.v1.CarrierResultsList
-	(*CarrierResults)(nil),         // 12: rootfence.internal.v1.CarrierResults
-	(*Cut)(nil),                    // 13: rootfence.internal.v1.Cut
-	(*Await)(nil),                  // 14: rootfence.internal.v1.Await
-	(*CheckRoots)(nil),             // 15: rootfence.internal.v1.CheckRoots
-	(*Revocations)(nil),            // 16: rootfence.internal.v1.Revocations
-	(*GetEnded)(nil),               // 17: rootfence.internal.v1.GetEnded
-	(*Ended)(nil),                  // 18: rootfence.internal.v1.Ended
-	(*Pin)(nil),                    // 19: rootfence.internal.v1.Pin
-	(*SelectRoots)(nil),            // 20: rootfence.internal.v1.SelectRoots
-	(*ListRoots)(nil),              // 21: rootfence.internal.v1.ListRoots
-	(*RootPage)(nil),               // 22: rootfence.internal.v1.RootPage
-	(*Inspect)(nil),                // 23: rootfence.internal.v1.Inspect
-	(*RootDetail)(nil),             // 24: rootfence.internal.v1.RootDetail
-	(*AwaitFinal)(nil),             // 25: rootfence.internal.v1.AwaitFinal
-	(*RootDetails)(nil),            // 26: rootfence.internal.v1.RootDetails
-	(*Adoption)(nil),               // 27: rootfence.internal.v1.Adoption
-	(*CutRecord)(nil),              // 28: rootfence.internal.v1.CutRecord
-	(*Evidence)(nil),               // 29: rootfence.internal.v1.Evidence
-	(*SignedLeaves)(nil),           // 30: rootfence.internal.v1.SignedLeaves
-	(*PartitionLeaf)(nil),          // 31: rootfence.internal.v1.PartitionLeaf
-	(*Release)(nil),                // 32: rootfence.internal.v1.Release
-	(*ListAudit)(nil),              // 33: rootfence.internal.v1.ListAudit
-	(*AuditPage)(nil),              // 34: rootfence.internal.v1.AuditPage
-	nil,                            // 35: rootfence.internal.v1.Authorize.LabelsEntry
-	nil,                            // 36: rootfence.internal.v1.Authorize.LayoutsEntry
-	nil,                            // 37: rootfence.internal.v1.Authorize.CallersLabelsEntry
-	nil,                            // 38: rootfence.internal.v1.RootLayouts.LayoutsEntry
-	nil,                            // 39: rootfence.internal.v1.SelectRoots.LabelsEntry
-	nil,                            // 40: rootfence.internal.v1.RootDetail.LayoutsEntry
-	nil,                            // 41: rootfence.internal.v1.Adoption.LayoutsEntry
-	(*apiv1.CarrierSpec)(nil),      // 42: rootfence.v1.CarrierSpec
-	(*commonv1.Error)(nil),         // 43: rootfence.v1.Error
-	(*commonv1.RootEpoch)(nil),     // 44: rootfence.v1.RootEpoch
-	(*commonv1.Revocation)(nil),    // 45: rootfence.v1.Revocation
-	(*Subset)(nil),                 // 46: rootfence.internal.v1.Subset
-	(*apiv1.ListRootsRequest)(nil), // 47: rootfence.v1.ListRootsRequest
-	(*apiv1.Root)(nil),             // 48: rootfence.v1.Root
-	(*Revision)(nil),               // 49: rootfence.internal.v1.Revision
-	(*Loss)(nil),                   // 50: rootfence.internal.v1.Loss
-	(*StopRecord)(nil),             // 51: rootfence.internal.v1.StopRecord
-	(*StopRef)(nil),                // 52: rootfence.internal.v1.StopRef
-	(*CarrierSet)(nil),             // 53: rootfence.internal.v1.CarrierSet
-	(*Sealed)(nil),                 // 54: rootfence.internal.v1.Sealed
-	(*SealLink)(nil),               // 55: rootfence.internal.v1.SealLink
-	(*leafv1.OpenPermit)(nil),      // 56: rootfence.leaf.v1.OpenPermit
-	(*UnknownOutcomes)(nil),        // 57: rootfence.internal.v1.UnknownOutcomes
-	(*apiv1.AuditEvent)(nil),       // 58: rootfence.v1.AuditEvent
+	(Tie)(0),                         // 0: rootfence.internal.v1.Tie
+	(*Empty)(nil),                    // 1: rootfence.internal.v1.Empty
+	(*Authorize)(nil),                // 2: rootfence.internal.v1.Authorize
+	(*Rights)(nil),                   // 3: rootfence.internal.v1.Rights
+	(*Spawns)(nil),                   // 4: rootfence.internal.v1.Spawns
+	(*Spawn)(nil),                    // 5: rootfence.internal.v1.Spawn
+	(*SpawnReplies)(nil),             // 6: rootfence.internal.v1.SpawnReplies
+	(*SpawnReply)(nil),               // 7: rootfence.internal.v1.SpawnReply
+	(*RootLayouts)(nil),              // 8: rootfence.internal.v1.RootLayouts
+	(*Rebinds)(nil),                  // 9: rootfence.internal.v1.Rebinds
+	(*Rebind)(nil),                   // 10: rootfence.internal.v1.Rebind
+	(*CarrierResultsList)(nil),       // 11: rootfence.internal.v1.CarrierResultsList
+	(*CarrierResults)(nil),           // 12: rootfence.internal.v1.CarrierResults
+	(*Cut)(nil),                      // 13: rootfence.internal.v1.Cut
+	(*Await)(nil),                    // 14: rootfence.internal.v1.Await
+	(*CheckRoots)(nil),               // 15: rootfence.internal.v1.CheckRoots
+	(*Revocations)(nil),              // 16: rootfence.internal.v1.Revocations
+	(*GetEnded)(nil),                 // 17: rootfence.internal.v1.GetEnded
+	(*Ended)(nil),                    // 18: rootfence.internal.v1.Ended
+	(*Pin)(nil),                      // 19: rootfence.internal.v1.Pin
+	(*SelectRoots)(nil),              // 20: rootfence.internal.v1.SelectRoots
+	(*ListRoots)(nil),                // 21: rootfence.internal.v1.ListRoots
+	(*RootPage)(nil),                 // 22: rootfence.internal.v1.RootPage
+	(*Inspect)(nil),                  // 23: rootfence.internal.v1.Inspect
+	(*RootDetail)(nil),               // 24: rootfence.internal.v1.RootDetail
+	(*AwaitFinal)(nil),               // 25: rootfence.internal.v1.AwaitFinal
+	(*RootDetails)(nil),              // 26: rootfence.internal.v1.RootDetails
+	(*Adoption)(nil),                 // 27: rootfence.internal.v1.Adoption
+	(*CutRecord)(nil),                // 28: rootfence.internal.v1.CutRecord
+	(*Evidence)(nil),                 // 29: rootfence.internal.v1.Evidence
+	(*SignedLeaves)(nil),             // 30: rootfence.internal.v1.SignedLeaves
+	(*PartitionLeaf)(nil),            // 31: rootfence.internal.v1.PartitionLeaf
+	(*Release)(nil),                  // 32: rootfence.internal.v1.Release
+	(*ListAudit)(nil),                // 33: rootfence.internal.v1.ListAudit
+	(*AuditPage)(nil),                // 34: rootfence.internal.v1.AuditPage
+	nil,                              // 35: rootfence.internal.v1.Authorize.LabelsEntry
+	nil,                              // 36: rootfence.internal.v1.Authorize.LayoutsEntry
+	nil,                              // 37: rootfence.internal.v1.Authorize.CallersLabelsEntry
+	nil,                              // 38: rootfence.internal.v1.RootLayouts.LayoutsEntry
+	nil,                              // 39: rootfence.internal.v1.SelectRoots.LabelsEntry
+	nil,                              // 40: rootfence.internal.v1.RootDetail.LayoutsEntry
+	nil,                              // 41: rootfence.internal.v1.Adoption.LayoutsEntry
+	(*apiv1.CarrierSpec)(nil),        // 42: rootfence.v1.CarrierSpec
+	(*commonv1.Error)(nil),           // 43: rootfence.v1.Error
+	(*commonv1.RootEpoch)(nil),       // 44: rootfence.v1.RootEpoch
+	(*commonv1.Revocation)(nil),      // 45: rootfence.v1.Revocation
+	(*Subset)(nil),                   // 46: rootfence.internal.v1.Subset
+	(*commonv1.CarrierStanding)(nil), // 47: rootfence.v1.CarrierStanding
+	(*apiv1.ListRootsRequest)(nil),   // 48: rootfence.v1.ListRootsRequest
+	(*apiv1.Root)(nil),               // 49: rootfence.v1.Root
+	(*Revision)(nil),                 // 50: rootfence.internal.v1.Revision
+	(*Loss)(nil),                     // 51: rootfence.internal.v1.Loss
+	(*StopRecord)(nil),               // 52: rootfence.internal.v1.StopRecord
+	(*StopRef)(nil),                  // 53: rootfence.internal.v1.StopRef
+	(*CarrierSet)(nil),               // 54: rootfence.internal.v1.CarrierSet
+	(*Sealed)(nil),                   // 55: rootfence.internal.v1.Sealed
+	(*SealLink)(nil),                 // 56: rootfence.internal.v1.SealLink
+	(*leafv1.OpenPermit)(nil),        // 57: rootfence.leaf.v1.OpenPermit
+	(*UnknownOutcomes)(nil),          // 58: rootfence.internal.v1.UnknownOutcomes
+	(*apiv1.AuditEvent)(nil),         // 59: rootfence.v1.AuditEvent
 }
 var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
 	35, // 0: rootfence.internal.v1.Authorize.labels:type_name -> rootfence.internal.v1.Authorize.LabelsEntry
@@ -2729,36 +2749,37 @@ var file_rootfence_internal_v1_shard_proto_depIdxs = []int32{
 	44, // 15: rootfence.internal.v1.Await.roots:type_name -> rootfence.v1.RootEpoch
 	45, // 16: rootfence.internal.v1.Revocations.revocations:type_name -> rootfence.v1.Revocation
 	46, // 17: rootfence.internal.v1.Ended.stopped:type_name -> rootfence.internal.v1.Subset
-	39, // 18: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
-	47, // 19: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
-	48, // 20: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
-	44, // 21: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
-	48, // 22: rootfence.internal.v1.RootDetail.root:type_name -> rootfence.v1.Root
-	27, // 23: rootfence.internal.v1.RootDetail.adopted:type_name -> rootfence.internal.v1.Adoption
-	28, // 24: rootfence.internal.v1.RootDetail.cut:type_name -> rootfence.internal.v1.CutRecord
-	29, // 25: rootfence.internal.v1.RootDetail.evidence:type_name -> rootfence.internal.v1.Evidence
-	49, // 26: rootfence.internal.v1.RootDetail.revisions:type_name -> rootfence.internal.v1.Revision
-	40, // 27: rootfence.internal.v1.RootDetail.layouts:type_name -> rootfence.internal.v1.RootDetail.LayoutsEntry
-	50, // 28: rootfence.internal.v1.RootDetail.loss:type_name -> rootfence.internal.v1.Loss
-	51, // 29: rootfence.internal.v1.RootDetail.stop:type_name -> rootfence.internal.v1.StopRecord
-	52, // 30: rootfence.internal.v1.RootDetail.stops:type_name -> rootfence.internal.v1.StopRef
-	53, // 31: rootfence.internal.v1.RootDetail.stopped:type_name -> rootfence.internal.v1.CarrierSet
-	53, // 32: rootfence.internal.v1.RootDetail.finished:type_name -> rootfence.internal.v1.CarrierSet
-	54, // 33: rootfence.internal.v1.RootDetail.sealed:type_name -> rootfence.internal.v1.Sealed
-	55, // 34: rootfence.internal.v1.RootDetail.last_seal:type_name -> rootfence.internal.v1.SealLink
-	24, // 35: rootfence.internal.v1.RootDetails.details:type_name -> rootfence.internal.v1.RootDetail
-	42, // 36: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
-	41, // 37: rootfence.internal.v1.Adoption.layouts:type_name -> rootfence.internal.v1.Adoption.LayoutsEntry
-	31, // 38: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	32, // 39: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
-	56, // 40: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
-	57, // 41: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
-	58, // 42: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	47, // 18: rootfence.internal.v1.Ended.standing:type_name -> rootfence.v1.CarrierStanding
+	39, // 19: rootfence.internal.v1.SelectRoots.labels:type_name -> rootfence.internal.v1.SelectRoots.LabelsEntry
+	48, // 20: rootfence.internal.v1.ListRoots.filter:type_name -> rootfence.v1.ListRootsRequest
+	49, // 21: rootfence.internal.v1.RootPage.roots:type_name -> rootfence.v1.Root
+	44, // 22: rootfence.internal.v1.Inspect.root:type_name -> rootfence.v1.RootEpoch
+	49, // 23: rootfence.internal.v1.RootDetail.root:type_name -> rootfence.v1.Root
+	27, // 24: rootfence.internal.v1.RootDetail.adopted:type_name -> rootfence.internal.v1.Adoption
+	28, // 25: rootfence.internal.v1.RootDetail.cut:type_name -> rootfence.internal.v1.CutRecord
+	29, // 26: rootfence.internal.v1.RootDetail.evidence:type_name -> rootfence.internal.v1.Evidence
+	50, // 27: rootfence.internal.v1.RootDetail.revisions:type_name -> rootfence.internal.v1.Revision
+	40, // 28: rootfence.internal.v1.RootDetail.layouts:type_name -> rootfence.internal.v1.RootDetail.LayoutsEntry
+	51, // 29: rootfence.internal.v1.RootDetail.loss:type_name -> rootfence.internal.v1.Loss
+	52, // 30: rootfence.internal.v1.RootDetail.stop:type_name -> rootfence.internal.v1.StopRecord
+	53, // 31: rootfence.internal.v1.RootDetail.stops:type_name -> rootfence.internal.v1.StopRef
+	54, // 32: rootfence.internal.v1.RootDetail.stopped:type_name -> rootfence.internal.v1.CarrierSet
+	54, // 33: rootfence.internal.v1.RootDetail.finished:type_name -> rootfence.internal.v1.CarrierSet
+	55, // 34: rootfence.internal.v1.RootDetail.sealed:type_name -> rootfence.internal.v1.Sealed
+	56, // 35: rootfence.internal.v1.RootDetail.last_seal:type_name -> rootfence.internal.v1.SealLink
+	24, // 36: rootfence.internal.v1.RootDetails.details:type_name -> rootfence.internal.v1.RootDetail
+	42, // 37: rootfence.internal.v1.Adoption.spec:type_name -> rootfence.v1.CarrierSpec
+	41, // 38: rootfence.internal.v1.Adoption.layouts:type_name -> rootfence.internal.v1.Adoption.LayoutsEntry
+	31, // 39: rootfence.internal.v1.Evidence.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	32, // 40: rootfence.internal.v1.Evidence.releases:type_name -> rootfence.internal.v1.Release
+	57, // 41: rootfence.internal.v1.PartitionLeaf.open:type_name -> rootfence.leaf.v1.OpenPermit
+	58, // 42: rootfence.internal.v1.PartitionLeaf.unknown:type_name -> rootfence.internal.v1.UnknownOutcomes
+	59, // 43: rootfence.internal.v1.AuditPage.events:type_name -> rootfence.v1.AuditEvent
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_shard_proto_init() }

@@ -1,6 +1,6 @@
 # The gateway declined a rebound carrier's question
 
-Status: open.
+Status: fixed in part.
 
 Found by a tester of the connectors. A task waited for a confirmation, its carrier was rebound, and the first root was revoked. The server heard `cancel`, and the agent's later `accept` was called committed.
 
@@ -13,4 +13,11 @@ Found by a tester of the connectors. A task waited for a confirmation, its carri
 
 The wrong guess was that a carrier with a live root will answer. A next attempt needs a bound on the wait, and must pass both of those cases. No release had the field.
 
-**Test.** test/cases/connectors/rebound-tasks-question-is-declined.py, which is expected to fail.
+**Fix.** The gateway keeps the token of each task that it begins, and asks the authority about that carrier (`standing` in `CheckCarrier`).
+It leaves the question while the carrier is rebound and has not finished, been stopped or been suspended, and for at most three quarters of `--timeout`, as it does for a call's question.
+
+**Cost.** The first root's revoke waits so long. `CheckCarrier` takes a narrowed token, and has a new field. Nothing new is stored.
+
+**Still open.** A gateway that did not begin the task has no token, and declines. So does one that gets no answer from the authority in 2 s.
+
+**Test.** test/cases/connectors/rebound-tasks-question-is-declined.py. What is open has other-gateway-declines-rebound-tasks-question.py.

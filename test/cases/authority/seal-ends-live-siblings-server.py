@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A carrier starts a helper at a stdio MCP server, and finishes. Its live sibling keeps state in that server.
 
 Other jobs then come and go until the root gets a seal. --control runs too few jobs for a seal.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A suspension must come to its end, although a task asks for input that its agent is willing to give.
 
 The agent tries to answer, and to cancel, for 30 s of the suspension. With --control it answers just before.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The gateway answers initialize and tools/list from its own copy, so an agent can start while the sinks are away.
 The service's nodes are paused for the handshake. With --control they are not."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A read times out, and the owner then declares --reads-have-no-effects to end its permit. The read later starts a helper,
 which must not act after the revoke is acknowledged. A rebound sibling keeps the process alive.
 With --control the declaration comes before the read."""

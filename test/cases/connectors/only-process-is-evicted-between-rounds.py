@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The only stdio process has answered input_required, and another root needs its place. The second round must still run."""
 
 import pathlib

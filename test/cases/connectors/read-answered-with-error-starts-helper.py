@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A declared read is answered with -32603, and the server works on and starts a helper, which must not act after the
 revoke is acknowledged. A rebound sibling keeps the process alive. With --control the helper comes before the answer."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A task that was made under one root must be that root's, and no other's.
 
 Two carriers of `run` are rebound, one to `left` and one to `right`, and `run` is revoked. The first then starts a task, which

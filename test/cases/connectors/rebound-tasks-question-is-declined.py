@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The revoke of a carrier's former root must not answer "cancel" in the name of that carrier, which lives on.
 
 A task waits for a confirmation. Its carrier is rebound, the first root is revoked, and the agent then accepts.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A sub-agent starts an MCP task that waits for a confirmation, hands its id to its parent, and finishes. The root is
 live and nearly full, so the sub-agent is sealed. The parent's "accept" must reach the task. With --control the root has room."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """With --shared-process a failed read's spare waits for a person, who looks and settles it. The carrier's next read
 times out and later starts a helper. That helper must not act after an acknowledged revoke.
 With --control there is no first read. With --own each root has its process, and the root is suspended instead."""

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """What a carrier began in a stdio server must end with the stop of that carrier.
 
 A tool answers and leaves a thread that writes. A sibling has used the same process. The carrier is then stopped.

@@ -44,9 +44,17 @@ const (
 	NoHelpersCame
 )
 
-// Fence tells a hold that it is waited for. Its context ends when a revoke or a suspension waits.
-// Each call begins to watch anew, so that a suspension that is over does not count.
+// Fence tells a hold that it is waited for. Its context ends when a revoke, a stop or a suspension waits, or a seal
+// whose root is full. Each call begins to watch anew, so that a suspension that is over does not count.
 type Fence func() context.Context
+
+// Held is a hold's open permit.
+type Held struct {
+	Attempt string
+	Fence   Fence
+	// FencedOrSealed is closed at a revoke, a stop or any seal.
+	FencedOrSealed <-chan struct{}
+}
 
 // hold is one carrier's permit for a process's helpers.
 type hold struct {
@@ -110,10 +118,10 @@ func (t *rootProcesses) runHold(
 	awaited context.Context, p *rootProcess, h *hold, carrier ident.Carrier, token string,
 ) {
 	for p.life.Err() == nil && !p.link.broken() {
-		err := t.server.sink.Hold(p.life, token, HasHelpers, func(fence Fence) HoldEnd {
+		err := t.server.sink.Hold(p.life, token, HasHelpers, func(held Held) HoldEnd {
 			h.opened, h.safe = true, true
 			close(h.decided)
-			if !t.outlastFence(fence, p, h) {
+			if !t.outlastFence(held.Fence, p, h) {
 				return HelpersLeft
 			}
 			return HelpersEnded
@@ -242,6 +250,12 @@ func (t *rootProcesses) kill(p *rootProcess) (killedAll bool) {
 	<-p.life.Done()
 	p.link.process.command.Hurry()
 	return p.link.process.command.KilledAll()
+}
+
+// HasHelpers reports whether the task's process has any.
+func (s *Server) HasHelpers(task Task) bool {
+	l := s.roots.linkOf(task.Run)
+	return l != nil && l.process.command.HasHelpers()
 }
 
 // AfterTask covers the helpers that a task has left. The task's permit may be settled once it has returned nil.

@@ -1,7 +1,6 @@
 package toolserver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +31,7 @@ type rootProcess struct {
 	shared bool
 	// ownTools means that it has announced a change to its tools.
 	ownTools atomic.Bool
-	// lastingSpares has the carriers with a spare that stays open until the process ends.
+	// lastingSpares has, for each failedReads, a channel that ends their spare when it is closed.
 	lastingSpares sync.Map
 
 	// The table's lock guards the rest.
@@ -44,10 +43,14 @@ type rootProcess struct {
 	mayWork bool
 	// askedAt is when it last answered input_required.
 	askedAt time.Time
+	// rounds counts each carrier's calls that have asked for input, and whose next round has not come.
+	rounds map[ident.Carrier]int
 	// tasks has the ids of those that may run, as long as the server has not called them failed or cancelled.
 	tasks map[string]bool
 	// tokens has the carriers that have used it and are not known to be revoked.
 	tokens map[ident.Carrier]string
+	// callers has the tokens of the carriers that may have left work in it, until watchStops knows how they ended.
+	callers map[ident.Carrier]string
 	// effects counts each carrier's calls under way that hold a revoke, and holds has its permit for helpers.
 	effects map[ident.Carrier]int
 	holds   map[ident.Carrier]*hold
@@ -60,8 +63,8 @@ type rootProcess struct {
 func newRootProcess(serverLife context.Context, root ident.Root) *rootProcess {
 	p := &rootProcess{
 		root: root, ready: make(chan struct{}), gone: make(chan struct{}),
-		tokens: map[ident.Carrier]string{}, tasks: map[string]bool{},
-		effects: map[ident.Carrier]int{}, holds: map[ident.Carrier]*hold{},
+		tokens: map[ident.Carrier]string{}, callers: map[ident.Carrier]string{}, tasks: map[string]bool{},
+		effects: map[ident.Carrier]int{}, holds: map[ident.Carrier]*hold{}, rounds: map[ident.Carrier]int{},
 	}
 	p.life, p.end = context.WithCancel(serverLife)
 	return p
@@ -126,10 +129,9 @@ func (t *rootProcesses) call(ctx context.Context, client Client, request Request
 	}
 	c := p.link.own()
 	reply, err = c.call(ctx, request)
-	if reply.Result().AsksForInput() {
-		t.mu.Lock()
-		p.askedAt = time.Now()
-		t.mu.Unlock()
+	t.noteRound(p, client.Carrier, request, reply)
+	if request.HoldsRevoke && (request.Method == "tools/call" || request.isInDoubt(reply, err)) {
+		t.noteCaller(p, client)
 	}
 	announced := reply.Result().AnnouncedTask()
 	mayWork, task = reply.Result() == nil || announced != nil, announced.Text("taskId")
@@ -241,43 +243,6 @@ func (t *rootProcesses) release(p *rootProcess, carrier ident.Carrier, isEffect,
 	}
 }
 
-// need is what would be lost with a process, from the least to the most.
-type need int
-
-const (
-	// keepsState has nothing under way.
-	keepsState need = iota
-	// inDoubt had a call or a task that ended with no result. The process has nothing more to say of it.
-	inDoubt
-	// betweenRounds has asked for input, and may be the only one that can take the call's next round.
-	betweenRounds
-	// busy has a call or a task, whose outcome only it can tell. That goes for a revoked root's too.
-	busy
-)
-
-func (p *rootProcess) need() need {
-	switch {
-	case p.users > 0, len(p.tasks) > 0:
-		return busy
-	case time.Since(p.askedAt) < maxSessionIdle:
-		return betweenRounds
-	case p.mayWork:
-		return inDoubt
-	}
-	return keepsState
-}
-
-// leastNeeded returns the process to end for another root's, or nil if all are busy.
-func (t *rootProcesses) leastNeeded() (least *rootProcess) {
-	for _, p := range t.byRoot {
-		if p.need() != busy &&
-			(least == nil || cmp.Or(cmp.Compare(p.need(), least.need()), p.lastUsed.Compare(least.lastUsed)) < 0) {
-			least = p
-		}
-	}
-	return least
-}
-
 // noteTask takes what the server has said of a task. Its permit may stay open, which must not hold the process.
 func (t *rootProcesses) noteTask(task Task, status string) {
 	if status != "failed" && status != "cancelled" {
@@ -360,6 +325,9 @@ func (t *rootProcesses) run(p, victim *rootProcess) {
 		t.forget(p)
 	}()
 	close(p.ready)
+	if !s.noHelpers {
+		s.workers.Go(func() { t.watchStops(p) })
+	}
 	for ticks := time.Tick(rootCheckInterval); p.life.Err() == nil; {
 		select {
 		case <-p.life.Done():

@@ -47,15 +47,23 @@ type Audience interface {
 // Sink says when a session is of no more use.
 type Sink interface {
 	IsRevoked(ctx context.Context, token string) bool
+	// IsStopped reports whether an operator's stop, and no seal or revoke of a root, has ended the carrier.
+	IsStopped(ctx context.Context, token string) (bool, error)
 	// MayHaveOpenTask reports whether a resolver may still need the agent's session that has this id at the server.
 	// A carrier with no ordinal stands for all of its root's.
 	MayHaveOpenTask(ctx context.Context, agent Agent, session string) bool
 	// Hold runs a function under a permit of the carrier's, or returns why it got none. The function says how
 	// its work has ended.
-	Hold(ctx context.Context, token string, kind HoldKind, while func(Fence) HoldEnd) error
+	Hold(ctx context.Context, token string, kind HoldKind, while func(Held) HoldEnd) error
 	// ListOpen tells the state of each attempt's permit at some time after it was called. It takes up to a second,
 	// and longer while the sink does not answer. ok is false if ctx ends first.
-	ListOpen(ctx context.Context) (stateOf func(attempt string) PermitState, ok bool)
+	ListOpen(ctx context.Context) (find func(attempt string) Permit, ok bool)
+}
+
+// Permit is an attempt's, in a list of the open ones. One that has ended has no Root.
+type Permit struct {
+	State PermitState
+	Root  ident.Root
 }
 
 // PermitState is what a list of the open permits shows of an attempt.
@@ -114,6 +122,9 @@ type Server struct {
 	sessions   sessions
 	roots      rootProcesses
 	lastWords  lastWords
+	// confirmed is the last offer for which no secret was lacking, and rechecking the end of a later look, or nil.
+	confirmed  atomic.Pointer[Offer]
+	rechecking atomic.Pointer[chan struct{}]
 	// toolsChanged asks for the tools to be listed again.
 	toolsChanged chan struct{}
 
@@ -137,6 +148,7 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 		server: s, limit: config.Processes, byRoot: map[ident.Root]*rootProcess{}, running: map[string]*rootProcess{},
 		retired: map[*rootProcess]bool{},
 	}
+	informed := false
 	switch {
 	case (config.URL == "") == (len(config.Command) == 0):
 		return nil, errors.New("the tool server needs either a URL or a command; give one")
@@ -146,7 +158,7 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 			return nil, fmt.Errorf("the tool server: %w", err)
 		}
 		upstream.Keeper.NoteWith(config.NoteSecrets)
-		upstream.Keeper.Informed() // It records them before their first use, and logs what it lacks.
+		informed = upstream.Keeper.Informed() // It records them before their first use, and logs what it lacks.
 		bare, err := upstream.WithoutCredential()
 		if err != nil {
 			return nil, fmt.Errorf("the tool server: %w", err)
@@ -162,6 +174,9 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 			return nil, err
 		}
 		return nil, fmt.Errorf("connecting to the tool server: %w; %s", err, advice(err))
+	}
+	if informed {
+		s.recheck(s.Offer()) // The cluster may be away when the first agent comes.
 	}
 	s.workers.Go(s.maintain)
 	return s, nil
@@ -245,7 +260,7 @@ func (s *Server) connect(old *link) (l *link, err error) {
 	if l.process != nil && s.roots.limit == 0 {
 		s.roots.share(l)
 	}
-	s.offer.Store(offer)
+	s.setOffer(offer)
 	s.link.Store(l)
 	if old != nil {
 		s.closeLink(old)
@@ -304,7 +319,7 @@ func (s *Server) refresh() error {
 	}
 	offer, err := l.greeted.withTools(ctx, l.own())
 	if err == nil {
-		s.offer.Store(offer)
+		s.setOffer(offer)
 	} else if l.process == nil {
 		// The server may have been restarted, and as another version.
 		_, err = s.replace(ctx, l)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"github.com/rootfence/rootfence/ident"
 )
 
 // Only the gateway can tell that no helper runs. So wherever helpers may come under a permit that others may end,
@@ -33,7 +35,7 @@ func (t *rootProcesses) takeUnderHold(
 	t.server.workers.Go(func() {
 		defer endLook()
 		held := false
-		refusal := t.server.sink.Hold(ctx, client.Token, MayGetHelpers, func(fence Fence) HoldEnd {
+		refusal := t.server.sink.Hold(ctx, client.Token, MayGetHelpers, func(permit Held) HoldEnd {
 			held = true
 			if p, err = t.take(client, isEffect, true); p == nil {
 				close(taken)
@@ -43,7 +45,7 @@ func (t *rootProcesses) takeUnderHold(
 			p.use(client, true)
 			t.mu.Unlock()
 			close(taken)
-			return t.coverStart(ctx, p, client, fence, endLook)
+			return t.coverStart(ctx, p, client, permit.Fence, endLook)
 		})
 		if !held {
 			err = noSpareError{refusal}
@@ -94,17 +96,20 @@ func (t *rootProcesses) handOver(p *rootProcess, client Client, fenced Fence, is
 type afterlife int
 
 const (
+	// underWay is for a call that the gateway is not done with.
+	underWay afterlife = iota
 	// asTask is for a call that has become a task. AfterTask sees to its helpers.
-	asTask afterlife = iota
-	// asDoubt is for one that got no answer, or an error after which the tool may work on and start a helper.
-	asDoubt
-	// asEndedDoubt is asDoubt for an unanswered read. A declaration ends its permit, but says nothing of its helpers.
-	asEndedDoubt
+	asTask
+	// afterError is for one that got an error after which the tool may work on and start a helper.
+	afterError
+	// unanswered is for one that got no answer.
+	unanswered
 )
 
 // spare is the one for a call. It lasts until that call's permit has ended, or has seen to the helpers itself.
 type spare struct {
-	attempt string
+	attempt     string
+	endedAsRead func(context.Context) bool
 	// staysOpen gets one value, if the server may work on.
 	staysOpen chan afterlife
 	// released is closed once the call's own permit has seen to the helpers, and ended once the spare is settled.
@@ -119,18 +124,18 @@ func (t *rootProcesses) spareBefore(p *rootProcess, client Client, request Reque
 		return nil, nil
 	}
 	s := &spare{
-		attempt: request.Attempt, staysOpen: make(chan afterlife, 1),
+		attempt: request.Attempt, endedAsRead: request.EndedAsRead, staysOpen: make(chan afterlife, 1),
 		released: make(chan struct{}), ended: make(chan struct{}),
 	}
 	opened := make(chan struct{})
 	var refusal error
 	t.server.workers.Go(func() {
 		defer close(s.ended)
-		refusal = t.server.sink.Hold(p.life, client.Token, BesideACall, func(fence Fence) HoldEnd {
+		refusal = t.server.sink.Hold(p.life, client.Token, BesideACall, func(held Held) HoldEnd {
 			t.spares.Store(s.attempt, s)
 			defer t.spares.Delete(s.attempt)
 			close(opened)
-			return t.outlastCall(p, client, s, fence)
+			return t.outlastCall(p, client, s, held)
 		})
 	})
 	select {
@@ -153,10 +158,10 @@ func (t *rootProcesses) afterCall(
 	case s == nil:
 	case isTask:
 		s.staysOpen <- asTask
-	case err != nil && request.isInDoubt(reply, err) && request.EndsInDoubt:
-		s.staysOpen <- asEndedDoubt
+	case err != nil && request.isInDoubt(reply, err):
+		s.staysOpen <- unanswered
 	case request.isInDoubt(reply, err):
-		s.staysOpen <- asDoubt
+		s.staysOpen <- afterError
 	default:
 		t.releaseSpare(p.life, s.attempt)
 	}
@@ -172,56 +177,80 @@ func (r Request) isInDoubt(reply Reply, err error) bool {
 }
 
 // outlastCall is a spare's work. The sink lets no person end a spare while its carrier has a call open.
-func (t *rootProcesses) outlastCall(p *rootProcess, client Client, s *spare, fence Fence) HoldEnd {
+func (t *rootProcesses) outlastCall(p *rootProcess, client Client, s *spare, held Held) HoldEnd {
 	var why afterlife
-	for listed := make(chan PermitState, 1); ; {
+	fence := held.Fence
+	for listed := make(chan func(string) Permit, 1); ; {
 		select {
 		case <-s.released:
 			return NoHelpersCame
 		case <-p.life.Done():
 			return t.handOver(p, client, fence, false)
 		case why = <-s.staysOpen:
-			if why == asEndedDoubt {
-				return t.outlastProcess(p, client, fence)
-			}
-		case call := <-listed:
+		case find := <-listed:
+			call, own := find(s.attempt).State, find(held.Attempt)
 			if call == PermitEnded {
-				return t.handOver(p, client, fence, false)
+				if own.State == PermitEnded || why == asTask || !s.endedAsRead(p.life) {
+					return t.handOver(p, client, fence, false)
+				} else if why != underWay {
+					return t.outlastRead(p, client, held, failedReads{client.Carrier, own.Root, why})
+				}
 			}
 			// A doubt may last until a person comes, and a fence must not leave its helpers running for so long.
 			// While calls are under way, a subprocess may be only theirs, and they would put off a kill anyway.
-			mayKill := why == asDoubt && call == PermitAwaited && !p.shared && t.isQuiet(p)
+			inDoubt := why == afterError || why == unanswered
+			mayKill := inDoubt && call == PermitAwaited && !p.shared && t.isQuiet(p)
 			if mayKill && t.handOver(p, client, fence, false) == HelpersLeft {
 				return HelpersLeft
 			}
 		}
 		// A listing takes up to a second, for which a release must not wait.
 		t.server.workers.Go(func() {
-			if stateOf, ok := t.server.sink.ListOpen(p.life); ok {
-				listed <- stateOf(s.attempt)
+			if find, ok := t.server.sink.ListOpen(p.life); ok {
+				listed <- find
 			}
 		})
 	}
 }
 
-// outlastProcess is the work of a spare whose request nobody will ever call finished. Only the end of the process
-// proves that no helper can come, so a fence kills it. One such spare serves all of a carrier's requests.
-func (t *rootProcesses) outlastProcess(p *rootProcess, client Client, fence Fence) HoldEnd {
-	if _, served := p.lastingSpares.LoadOrStore(client.Carrier, struct{}{}); served {
-		return NoHelpersCame
+// failedReads names those for which one spare is enough.
+type failedReads struct {
+	carrier ident.Carrier
+	root    ident.Root
+	how     afterlife
+}
+
+// outlastRead is the work of a spare whose read nobody will ever call finished, so it stays open until a fence.
+// The newest spare takes over from the one before it, which a person may have settled.
+func (t *rootProcesses) outlastRead(p *rootProcess, client Client, held Held, reads failedReads) HoldEnd {
+	replaced := make(chan struct{})
+	if older, found := p.lastingSpares.Swap(reads, replaced); found {
+		close(older.(chan struct{}))
 	}
-	select {
-	case <-fence().Done():
-	case <-p.life.Done():
+	defer p.lastingSpares.CompareAndDelete(reads, replaced)
+	hasHelpers := func() bool { return p.life.Err() == nil && p.link.process.command.HasHelpers() }
+	awaited, sealed := held.Fence(), held.FencedOrSealed
+	for awaited.Err() == nil && p.life.Err() == nil {
+		select {
+		case <-replaced:
+			return NoHelpersCame
+		case <-sealed:
+			if sealed = nil; reads.how == afterError && !hasHelpers() {
+				return t.handOver(p, client, held.Fence, false)
+			}
+		case <-awaited.Done():
+		case <-p.life.Done():
+		}
 	}
-	// The carrier may go on under another root, where it needs a spare of its own.
-	p.lastingSpares.Delete(client.Carrier)
-	sawHelpers := p.life.Err() == nil && p.link.process.command.HasHelpers()
-	if !p.shared && p.life.Err() == nil {
-		t.kill(p)
+	sawHelpers := hasHelpers()
+	if reads.how == unanswered {
+		// The server may still be at the read, and only its end proves that no helper can come.
+		if !p.shared && p.life.Err() == nil {
+			t.kill(p)
+		}
+		<-p.life.Done()
 	}
-	<-p.life.Done()
-	return t.handOver(p, client, fence, sawHelpers)
+	return t.handOver(p, client, held.Fence, sawHelpers)
 }
 
 func (t *rootProcesses) isQuiet(p *rootProcess) bool {
