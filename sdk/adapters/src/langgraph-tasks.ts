@@ -293,15 +293,13 @@ export class Graph {
 
   #begin(namespace: string, metadata: Record<string, unknown>): Task {
     const actual = namespace.split("|");
+    // A graph with turns has a namespace of LangGraph's making. If it has begun anew, its agent keeps its carrier.
+    const { number = 0, first = 0 } = this.#slot ?? {};
+    const above = number === first ? actual.slice(0, -1) : numbered(actual.slice(0, -2), first);
     const position = positionOf(metadata.langgraph_step, metadata.langgraph_node, metadata.langgraph_path);
     const id = this.#firstIds.get(position) ?? (this.#prefix && `${this.#ordinal} ${position}`);
     const own = id ? [`${metadata.langgraph_node}:${id}`] : actual.slice(-1);
-    const task = new Task(
-      this,
-      namespace,
-      [...(this.#prefix ?? actual.slice(0, -1)), ...own],
-      this.#tasks.get(namespace),
-    );
+    const task = new Task(this, namespace, [...(this.#prefix ?? above), ...own], this.#tasks.get(namespace));
     task.isEdited = this.#isEdited || (!this.#prefix && this.#firstIds.has(position));
     this.#tasks.set(namespace, task);
     return task;

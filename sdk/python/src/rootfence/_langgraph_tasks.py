@@ -152,6 +152,9 @@ class Graph:
 
         # A task's id comes from its checkpoint. If a crash lost that, the task would run again with other keys.
         settings = settings | {_GRAPH: self, "__pregel_durability": "sync" if self.is_saved else "async"}
+        if self.is_saved and self.thread == 0:
+            # LangGraph would save this one id as a number, and then look for its state under a string.
+            settings["thread_id"] = str(self.thread)
         if parent:
             settings[_SCRATCHPAD] = dataclasses.replace(settings[_SCRATCHPAD], subgraph_counter=self._number)
         self.config: RunnableConfig = {**(given or {}), "configurable": settings}
@@ -268,6 +271,9 @@ class Graph:
     def _begin(self, namespace: str, metadata: dict[str, Any]) -> Task:
         earlier = self._latest.get(namespace)
         *prefix, name = namespace.split("|")
+        if self.has_turns and self.slot and self.slot.number != self.slot.first:
+            # It has begun anew, under a namespace of LangGraph's making, and its agent must keep its carrier.
+            prefix = _numbered(prefix[:-1], self.slot.first)
         if "langgraph_path" not in metadata:
             # A call's own metadata has replaced the task's, and the caller's config may still have that.
             metadata = (var_child_runnable_config.get() or {}).get("metadata", {})
