@@ -6,7 +6,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/audit"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/reason"
 )
 
 // A stop is partial if its root could not trace every carrier that may descend from the named one. It cuts those that
@@ -21,6 +23,25 @@ const (
 func partialKey(s *pb.StopCarrier) string { return string(s.Root) + string(s.Carrier) }
 
 func (m *machine) isPartial(s *pb.StopCarrier) bool { return m.partialStops.Has(partialKey(s)) }
+
+// checkNoneIsPartial refuses a list of cuts that would be signed as whole, while a stop in it is partial.
+func (m *machine) checkNoneIsPartial(request *pb.ListCuts) (err error) {
+	m.partialStops.Scan("", func(_ string, s *pb.StopCarrier) bool {
+		root, named := ident.Root(s.Root), ident.CarrierFromKey(s.Carrier)
+		if !request.Exact || m.answerToStop(root, named) != "" ||
+			request.Tag != "" && request.Tag != audit.Tag(s.Order.Actor, s.Order.Reason) {
+			return true
+		}
+		// A stop that has left for the archive has no time.
+		at := m.peek(m.cutOf(root, named)).GetCut().GetTimeMs()
+		if at == 0 || request.SinceMs <= at && at < request.UntilMs {
+			err = reason.Unavailable.Errorf("the stop of carrier %s has yet to find all its descendants; "+
+				"try again once `rootfence revoke --carrier` is acknowledged", named)
+		}
+		return err == nil
+	})
+	return err
+}
 
 // familyToStop returns the carriers that a new stop takes, and the gaps that may hide more of them.
 func (m *machine) familyToStop(s *pb.StopCarrier, brought []*pb.Descent) (*pb.CarrierSet, []ident.Carrier) {

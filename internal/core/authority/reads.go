@@ -45,6 +45,10 @@ func (r *reporter) read(request proto.Message, reply replica.Reply) {
 	case *pb.ListRoots:
 		r.list(replica.Background, request.Filter, request.After, reply)
 	case *pb.ListCuts:
+		if err := r.checkNoneIsPartial(request); err != nil {
+			reply(nil, err)
+			return
+		}
 		r.audit.ReadCuts(r.archivist.Worker, request, replica.AnswerTo(request, reply))
 	case *pb.ListAudit:
 		r.audit.Read(r.archivist.Worker, request, replica.AnswerTo(request, reply))

@@ -40,6 +40,7 @@ type reportState interface {
 	extent(root ident.Root, record *pb.RootRecord) (carriers uint32, partitions []uint32)
 	findSurvivors(root ident.Root, record *pb.RootRecord, e evidence) *pb.Survivors
 	sharedOf(root ident.Root, most int) *pb.SharedList
+	checkNoneIsPartial(request *pb.ListCuts) error
 	getEnded(request *pb.GetEnded) *pb.Ended
 	fetchCertificates(roots ...ident.Root) (fetches []store.Fetch)
 }
