@@ -1162,19 +1162,97 @@ func (x *NoteSecretsResponse) GetSiblingTokens() [][]byte {
 	return nil
 }
 
+// How far one process has come with its requests without a token, which it numbers from 1.
+// A suspension of the service waits until those that passed have ended.
+type UnfencedProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random name, which no other process uses.
+	Sender string `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	// The highest number that has passed, or asks to.
+	Passed uint64 `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
+	// Every request up to this number has ended.
+	Ended uint64 `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	// In a node's status only.
+	Service       string `protobuf:"bytes,4,opt,name=service,proto3" json:"service,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnfencedProgress) Reset() {
+	*x = UnfencedProgress{}
+	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnfencedProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnfencedProgress) ProtoMessage() {}
+
+func (x *UnfencedProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnfencedProgress.ProtoReflect.Descriptor instead.
+func (*UnfencedProgress) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *UnfencedProgress) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *UnfencedProgress) GetPassed() uint64 {
+	if x != nil {
+		return x.Passed
+	}
+	return 0
+}
+
+func (x *UnfencedProgress) GetEnded() uint64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
+func (x *UnfencedProgress) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
 type PassUnfencedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The request has been counted already.
 	Again bool `protobuf:"varint,1,opt,name=again,proto3" json:"again,omitempty"`
 	// If set, it is checked against the service's allowed calls, as that of an Admit is.
-	Call          string `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
+	Call string `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
+	// The node remembers it if the request passes.
+	Progress *UnfencedProgress `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	// No request asks to pass. The node remembers the progress, also during a suspension.
+	OnlyReports   bool `protobuf:"varint,4,opt,name=only_reports,json=onlyReports,proto3" json:"only_reports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PassUnfencedRequest) Reset() {
 	*x = PassUnfencedRequest{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1264,7 @@ func (x *PassUnfencedRequest) String() string {
 func (*PassUnfencedRequest) ProtoMessage() {}
 
 func (x *PassUnfencedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1277,7 @@ func (x *PassUnfencedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassUnfencedRequest.ProtoReflect.Descriptor instead.
 func (*PassUnfencedRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PassUnfencedRequest) GetAgain() bool {
@@ -1216,6 +1294,20 @@ func (x *PassUnfencedRequest) GetCall() string {
 	return ""
 }
 
+func (x *PassUnfencedRequest) GetProgress() *UnfencedProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *PassUnfencedRequest) GetOnlyReports() bool {
+	if x != nil {
+		return x.OnlyReports
+	}
+	return false
+}
+
 type PassUnfencedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pass  bool                   `protobuf:"varint,1,opt,name=pass,proto3" json:"pass,omitempty"`
@@ -1227,7 +1319,7 @@ type PassUnfencedResponse struct {
 
 func (x *PassUnfencedResponse) Reset() {
 	*x = PassUnfencedResponse{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[16]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1331,7 @@ func (x *PassUnfencedResponse) String() string {
 func (*PassUnfencedResponse) ProtoMessage() {}
 
 func (x *PassUnfencedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[16]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1344,7 @@ func (x *PassUnfencedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassUnfencedResponse.ProtoReflect.Descriptor instead.
 func (*PassUnfencedResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PassUnfencedResponse) GetPass() bool {
@@ -1283,7 +1375,7 @@ type SinkCall struct {
 
 func (x *SinkCall) Reset() {
 	*x = SinkCall{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1387,7 @@ func (x *SinkCall) String() string {
 func (*SinkCall) ProtoMessage() {}
 
 func (x *SinkCall) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1400,7 @@ func (x *SinkCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkCall.ProtoReflect.Descriptor instead.
 func (*SinkCall) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SinkCall) GetId() uint64 {
@@ -1356,7 +1448,7 @@ type SinkBatch struct {
 
 func (x *SinkBatch) Reset() {
 	*x = SinkBatch{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[18]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1460,7 @@ func (x *SinkBatch) String() string {
 func (*SinkBatch) ProtoMessage() {}
 
 func (x *SinkBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[18]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1473,7 @@ func (x *SinkBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkBatch.ProtoReflect.Descriptor instead.
 func (*SinkBatch) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SinkBatch) GetService() string {
@@ -1416,7 +1508,7 @@ type SinkAnswer struct {
 
 func (x *SinkAnswer) Reset() {
 	*x = SinkAnswer{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[19]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1520,7 @@ func (x *SinkAnswer) String() string {
 func (*SinkAnswer) ProtoMessage() {}
 
 func (x *SinkAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[19]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1533,7 @@ func (x *SinkAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkAnswer.ProtoReflect.Descriptor instead.
 func (*SinkAnswer) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SinkAnswer) GetId() uint64 {
@@ -1518,7 +1610,7 @@ type SinkAnswers struct {
 
 func (x *SinkAnswers) Reset() {
 	*x = SinkAnswers{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[20]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1622,7 @@ func (x *SinkAnswers) String() string {
 func (*SinkAnswers) ProtoMessage() {}
 
 func (x *SinkAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[20]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1635,7 @@ func (x *SinkAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkAnswers.ProtoReflect.Descriptor instead.
 func (*SinkAnswers) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SinkAnswers) GetAnswers() []*SinkAnswer {
@@ -1650,10 +1742,17 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x11has_access_tokens\x18\x06 \x01(\bR\x0fhasAccessTokens\x12\x12\n" +
 	"\x04full\x18\a \x01(\bR\x04full\x12*\n" +
 	"\x11alone_with_tokens\x18\b \x01(\bR\x0faloneWithTokens\x12%\n" +
-	"\x0esibling_tokens\x18\t \x03(\fR\rsiblingTokens\"?\n" +
+	"\x0esibling_tokens\x18\t \x03(\fR\rsiblingTokens\"r\n" +
+	"\x10UnfencedProgress\x12\x16\n" +
+	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x16\n" +
+	"\x06passed\x18\x02 \x01(\x04R\x06passed\x12\x14\n" +
+	"\x05ended\x18\x03 \x01(\x04R\x05ended\x12\x18\n" +
+	"\aservice\x18\x04 \x01(\tR\aservice\"\x9e\x01\n" +
 	"\x13PassUnfencedRequest\x12\x14\n" +
 	"\x05again\x18\x01 \x01(\bR\x05again\x12\x12\n" +
-	"\x04call\x18\x02 \x01(\tR\x04call\"D\n" +
+	"\x04call\x18\x02 \x01(\tR\x04call\x12:\n" +
+	"\bprogress\x18\x03 \x01(\v2\x1e.rootfence.v1.UnfencedProgressR\bprogress\x12!\n" +
+	"\fonly_reports\x18\x04 \x01(\bR\vonlyReports\"D\n" +
 	"\x14PassUnfencedResponse\x12\x12\n" +
 	"\x04pass\x18\x01 \x01(\bR\x04pass\x12\x18\n" +
 	"\alimited\x18\x02 \x01(\bR\alimited\"\xee\x01\n" +
@@ -1708,7 +1807,7 @@ func file_rootfence_v1_sink_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_sink_proto_rawDescData
 }
 
-var file_rootfence_v1_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_rootfence_v1_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_rootfence_v1_sink_proto_goTypes = []any{
 	(*CommitRequest)(nil),                // 0: rootfence.v1.CommitRequest
 	(*CommitResponse)(nil),               // 1: rootfence.v1.CommitResponse
@@ -1725,61 +1824,63 @@ var file_rootfence_v1_sink_proto_goTypes = []any{
 	(*NoteSecretsRequest)(nil),           // 12: rootfence.v1.NoteSecretsRequest
 	(*AccessTokens)(nil),                 // 13: rootfence.v1.AccessTokens
 	(*NoteSecretsResponse)(nil),          // 14: rootfence.v1.NoteSecretsResponse
-	(*PassUnfencedRequest)(nil),          // 15: rootfence.v1.PassUnfencedRequest
-	(*PassUnfencedResponse)(nil),         // 16: rootfence.v1.PassUnfencedResponse
-	(*SinkCall)(nil),                     // 17: rootfence.v1.SinkCall
-	(*SinkBatch)(nil),                    // 18: rootfence.v1.SinkBatch
-	(*SinkAnswer)(nil),                   // 19: rootfence.v1.SinkAnswer
-	(*SinkAnswers)(nil),                  // 20: rootfence.v1.SinkAnswers
-	nil,                                  // 21: rootfence.v1.SinkAnswers.LeadersEntry
-	(*commonv1.Receipt)(nil),             // 22: rootfence.v1.Receipt
-	(*commonv1.Declarations)(nil),        // 23: rootfence.v1.Declarations
-	(*commonv1.Error)(nil),               // 24: rootfence.v1.Error
-	(*commonv1.ListPermitsRequest)(nil),  // 25: rootfence.v1.ListPermitsRequest
-	(*commonv1.ListPermitsResponse)(nil), // 26: rootfence.v1.ListPermitsResponse
+	(*UnfencedProgress)(nil),             // 15: rootfence.v1.UnfencedProgress
+	(*PassUnfencedRequest)(nil),          // 16: rootfence.v1.PassUnfencedRequest
+	(*PassUnfencedResponse)(nil),         // 17: rootfence.v1.PassUnfencedResponse
+	(*SinkCall)(nil),                     // 18: rootfence.v1.SinkCall
+	(*SinkBatch)(nil),                    // 19: rootfence.v1.SinkBatch
+	(*SinkAnswer)(nil),                   // 20: rootfence.v1.SinkAnswer
+	(*SinkAnswers)(nil),                  // 21: rootfence.v1.SinkAnswers
+	nil,                                  // 22: rootfence.v1.SinkAnswers.LeadersEntry
+	(*commonv1.Receipt)(nil),             // 23: rootfence.v1.Receipt
+	(*commonv1.Declarations)(nil),        // 24: rootfence.v1.Declarations
+	(*commonv1.Error)(nil),               // 25: rootfence.v1.Error
+	(*commonv1.ListPermitsRequest)(nil),  // 26: rootfence.v1.ListPermitsRequest
+	(*commonv1.ListPermitsResponse)(nil), // 27: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_sink_proto_depIdxs = []int32{
-	22, // 0: rootfence.v1.CommitResponse.receipt:type_name -> rootfence.v1.Receipt
-	22, // 1: rootfence.v1.AdmitResponse.receipt:type_name -> rootfence.v1.Receipt
-	23, // 2: rootfence.v1.AdmitResponse.declarations:type_name -> rootfence.v1.Declarations
-	22, // 3: rootfence.v1.SettleResponse.receipt:type_name -> rootfence.v1.Receipt
-	23, // 4: rootfence.v1.NoteToolServerResponse.declarations:type_name -> rootfence.v1.Declarations
+	23, // 0: rootfence.v1.CommitResponse.receipt:type_name -> rootfence.v1.Receipt
+	23, // 1: rootfence.v1.AdmitResponse.receipt:type_name -> rootfence.v1.Receipt
+	24, // 2: rootfence.v1.AdmitResponse.declarations:type_name -> rootfence.v1.Declarations
+	23, // 3: rootfence.v1.SettleResponse.receipt:type_name -> rootfence.v1.Receipt
+	24, // 4: rootfence.v1.NoteToolServerResponse.declarations:type_name -> rootfence.v1.Declarations
 	13, // 5: rootfence.v1.NoteSecretsRequest.access_tokens:type_name -> rootfence.v1.AccessTokens
-	0,  // 6: rootfence.v1.SinkCall.commit:type_name -> rootfence.v1.CommitRequest
-	2,  // 7: rootfence.v1.SinkCall.admit:type_name -> rootfence.v1.AdmitRequest
-	4,  // 8: rootfence.v1.SinkCall.check:type_name -> rootfence.v1.CheckPermitRequest
-	6,  // 9: rootfence.v1.SinkCall.settle:type_name -> rootfence.v1.SettleRequest
-	17, // 10: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
-	24, // 11: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
-	22, // 12: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
-	23, // 13: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
-	19, // 14: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
-	21, // 15: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
-	0,  // 16: rootfence.v1.Sink.Commit:input_type -> rootfence.v1.CommitRequest
-	2,  // 17: rootfence.v1.Sink.Admit:input_type -> rootfence.v1.AdmitRequest
-	4,  // 18: rootfence.v1.Sink.CheckPermit:input_type -> rootfence.v1.CheckPermitRequest
-	6,  // 19: rootfence.v1.Sink.Settle:input_type -> rootfence.v1.SettleRequest
-	25, // 20: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	15, // 21: rootfence.v1.Sink.PassUnfenced:input_type -> rootfence.v1.PassUnfencedRequest
-	8,  // 22: rootfence.v1.Sink.OpenToken:input_type -> rootfence.v1.OpenTokenRequest
-	10, // 23: rootfence.v1.Sink.NoteToolServer:input_type -> rootfence.v1.NoteToolServerRequest
-	12, // 24: rootfence.v1.Sink.NoteSecrets:input_type -> rootfence.v1.NoteSecretsRequest
-	18, // 25: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
-	1,  // 26: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
-	3,  // 27: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
-	5,  // 28: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
-	7,  // 29: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
-	26, // 30: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	16, // 31: rootfence.v1.Sink.PassUnfenced:output_type -> rootfence.v1.PassUnfencedResponse
-	9,  // 32: rootfence.v1.Sink.OpenToken:output_type -> rootfence.v1.OpenTokenResponse
-	11, // 33: rootfence.v1.Sink.NoteToolServer:output_type -> rootfence.v1.NoteToolServerResponse
-	14, // 34: rootfence.v1.Sink.NoteSecrets:output_type -> rootfence.v1.NoteSecretsResponse
-	20, // 35: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
-	26, // [26:36] is the sub-list for method output_type
-	16, // [16:26] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	15, // 6: rootfence.v1.PassUnfencedRequest.progress:type_name -> rootfence.v1.UnfencedProgress
+	0,  // 7: rootfence.v1.SinkCall.commit:type_name -> rootfence.v1.CommitRequest
+	2,  // 8: rootfence.v1.SinkCall.admit:type_name -> rootfence.v1.AdmitRequest
+	4,  // 9: rootfence.v1.SinkCall.check:type_name -> rootfence.v1.CheckPermitRequest
+	6,  // 10: rootfence.v1.SinkCall.settle:type_name -> rootfence.v1.SettleRequest
+	18, // 11: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
+	25, // 12: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
+	23, // 13: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
+	24, // 14: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
+	20, // 15: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
+	22, // 16: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
+	0,  // 17: rootfence.v1.Sink.Commit:input_type -> rootfence.v1.CommitRequest
+	2,  // 18: rootfence.v1.Sink.Admit:input_type -> rootfence.v1.AdmitRequest
+	4,  // 19: rootfence.v1.Sink.CheckPermit:input_type -> rootfence.v1.CheckPermitRequest
+	6,  // 20: rootfence.v1.Sink.Settle:input_type -> rootfence.v1.SettleRequest
+	26, // 21: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	16, // 22: rootfence.v1.Sink.PassUnfenced:input_type -> rootfence.v1.PassUnfencedRequest
+	8,  // 23: rootfence.v1.Sink.OpenToken:input_type -> rootfence.v1.OpenTokenRequest
+	10, // 24: rootfence.v1.Sink.NoteToolServer:input_type -> rootfence.v1.NoteToolServerRequest
+	12, // 25: rootfence.v1.Sink.NoteSecrets:input_type -> rootfence.v1.NoteSecretsRequest
+	19, // 26: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
+	1,  // 27: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
+	3,  // 28: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
+	5,  // 29: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
+	7,  // 30: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
+	27, // 31: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	17, // 32: rootfence.v1.Sink.PassUnfenced:output_type -> rootfence.v1.PassUnfencedResponse
+	9,  // 33: rootfence.v1.Sink.OpenToken:output_type -> rootfence.v1.OpenTokenResponse
+	11, // 34: rootfence.v1.Sink.NoteToolServer:output_type -> rootfence.v1.NoteToolServerResponse
+	14, // 35: rootfence.v1.Sink.NoteSecrets:output_type -> rootfence.v1.NoteSecretsResponse
+	21, // 36: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
+	27, // [27:37] is the sub-list for method output_type
+	17, // [17:27] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_sink_proto_init() }
@@ -1793,7 +1894,7 @@ func file_rootfence_v1_sink_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_sink_proto_rawDesc), len(file_rootfence_v1_sink_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/guard/internal/spool"
@@ -162,6 +163,9 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 				removeOneHop(p.Out.Header)
 			},
 			ModifyResponse: func(answer *http.Response) error {
+				if guard.IsReadMethod(r.Method) {
+					pass.Ended() // A stream of events may never end.
+				}
 				removeOneHop(answer.Header)
 				h.bases.leadBaseToProxy(answer.Header, target)
 				if withheld = h.maskUnfenced(answer, asked); withheld != nil {

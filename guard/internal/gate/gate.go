@@ -51,13 +51,14 @@ type Gate struct {
 	timeout  time.Duration
 	places   *inflight.Places
 	payloads spool.Budget
+	underWay *underWay
 }
 
 // New returns a gate that gives each effect so much time. With 0, the effect must bound its own.
 func New(g *guard.Guard, timeout time.Duration) *Gate {
 	return &Gate{
 		guard: g, timeout: timeout, payloads: spool.Budget{Limit: maxPayloads},
-		places: inflight.WithFiles(maxInFlight, openfiles.ForCalls()),
+		places: inflight.WithFiles(maxInFlight, openfiles.ForCalls()), underWay: newUnderWay(g),
 	}
 }
 
@@ -126,7 +127,10 @@ func (g *Gate) leave(carrier ident.Carrier, size int64) {
 }
 
 // Close refuses new effects, and returns once those under way have ended.
-func (g *Gate) Close() { g.places.Close() }
+func (g *Gate) Close() {
+	g.places.Close()
+	g.underWay.close()
+}
 
 // Key returns the Idempotency-Key, which may be bare or a quoted string of RFC 8941, or "" if there is no such header.
 func Key(header http.Header) (string, error) {

@@ -3,6 +3,7 @@ package gate
 import (
 	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/rootfence/rootfence/guard"
@@ -31,7 +32,13 @@ func (g *Gate) Pass(
 	}
 	defer g.leave(Nobody, int64(size))
 	p := &Passage{guard: g.guard, refusal: refusal, askedAt: time.Now()}
-	pass, limited, err := g.guard.PassUnfencedCall(ctx, call)
+	progress := g.underWay.begin()
+	p.Ended = sync.OnceFunc(func() { g.underWay.end(progress.Passed) })
+	defer p.Ended()
+	pass, limited, err := g.guard.PassNumberedCall(ctx, call, progress)
+	if pass || reason.Of(err) == reason.Unavailable || ctx.Err() != nil { // A yes may have been lost.
+		g.underWay.follow(progress.Passed)
+	}
 	if err != nil || !pass {
 		return cmp.Or(err, refusal)
 	}
@@ -51,6 +58,8 @@ func (g *Gate) Pass(
 type Passage struct {
 	// Limited says that the service allows only some calls.
 	Limited bool
+	// Ended says that the request can have no more effect. A suspension otherwise waits until Pass returns.
+	Ended func()
 
 	guard   *guard.Guard
 	refusal error

@@ -63,7 +63,7 @@ func (a *Server) outlastPasses(ctx context.Context, state *pb.ControlState, of t
 	ctx, cancel := context.WithTimeout(ctx, max(time.Until(until), 3*limits.UnfencedPass))
 	defer cancel()
 	observed := func(o *pb.Observation) bool { return o.Phase != control.ObserveOff && topology.Covers(of, o.Service) }
-	return !slices.ContainsFunc(state.Observations, observed) || a.config.OutlastPasses(ctx, state)
+	return !slices.ContainsFunc(state.Observations, observed) || a.config.OutlastPasses(ctx, state, of)
 }
 
 func concludeSuspendServices(answers serviceAnswers, nonePasses bool) error {
@@ -75,8 +75,8 @@ func concludeSuspendServices(answers serviceAnswers, nonePasses bool) error {
 		return reason.Pending.Errorf("new effects may still be admitted (waiting for %s); "+
 			"the suspension goes on, so repeat this call", waits)
 	case !nonePasses:
-		return reason.Pending.Errorf("requests without a token may still pass at %s, in observe mode; "+
-			"the suspension goes on, so repeat this call",
+		return reason.Pending.Errorf("requests without a token may still pass at %s, in observe mode, "+
+			"or are under way; the suspension goes on, so repeat this call",
 			phrase.SomeOf(whole.Observed, func(service string) string { return service }))
 	case whole.State == revocation.HoldDraining:
 		return reason.Pending.Errorf("nothing new is admitted, but effects may still land (open permits: %d; "+

@@ -39,6 +39,7 @@ type hosted struct {
 	meter    *traffic.Meter
 	// unfenced counts the requests without a token that have passed.
 	unfenced atomic.Uint64
+	senders  senders
 	stateAge stateAge
 }
 

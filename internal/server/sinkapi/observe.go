@@ -32,6 +32,9 @@ func (s *Server) namedService(ctx context.Context) (*hosted, error) {
 
 // PassUnfenced implements guard.ObservingSink.
 func (h *hosted) PassUnfenced(_ context.Context, r *apiv1.PassUnfencedRequest) (*apiv1.PassUnfencedResponse, error) {
+	if r.OnlyReports {
+		return &apiv1.PassUnfencedResponse{}, h.senders.note(r.Progress)
+	}
 	if h.server.config.Observes == nil {
 		return &apiv1.PassUnfencedResponse{}, nil
 	}
@@ -49,7 +52,13 @@ func (h *hosted) PassUnfenced(_ context.Context, r *apiv1.PassUnfencedRequest) (
 		answer.Limited = len(allowed) > 0
 		answer.Pass = !answer.Limited || callpattern.Find(allowed, r.Call) != ""
 	}
-	if answer.Pass && !r.Again {
+	if !answer.Pass {
+		return answer, nil
+	}
+	if err := h.senders.note(r.Progress); err != nil {
+		return nil, err
+	}
+	if !r.Again {
 		h.unfenced.Add(1)
 	}
 	return answer, nil

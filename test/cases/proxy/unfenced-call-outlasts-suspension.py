@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """In observe mode, the API has a whole request without a token, and works on it for up to 20 s. Meanwhile its service
 is suspended. --control sends the request with a token."""
 

@@ -1,0 +1,16 @@
+# A request without a token landed after its service's suspension had succeeded
+
+Status: fixed in part.
+
+**Found by** a tester of the proxy. The API had the whole request, and was still working on it.
+
+**Cause.** Such a request has no permit, so the suspension waited only until no further one could be sent.
+
+**Fix.** Each proxy and gateway numbers these requests. The node that lets one pass remembers its number, and the proxy reports four times a second up to which number all have ended.
+Both numbers only rise, so the suspension takes the highest that any node has heard, and waits until they meet. A read counts as ended once its answer begins, since a stream of events would hold the suspension for good.
+
+**Cost.** A suspension waits for such requests, and for a minute after an edge has died with one. `PassUnfenced` and a node's status have new fields, which are not stored. A proxy of 0.6.0 reports nothing.
+
+**Still open.** A request that gets no answer may land later: its caller hung up, it timed out, or its proxy died. Only a durable record and a person's word could end such a request, as for a permit. That has not been tried.
+
+**Tests.** test/cases/proxy/unfenced-call-outlasts-suspension.py, and test/cases/proxy/unanswered-unfenced-call-outlasts-suspension.py, which is expected to fail.
