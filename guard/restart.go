@@ -37,14 +37,38 @@ type Lock struct {
 	// Each holder begins with process, which begins with name.
 	name, process string
 	holders       atomic.Uint64
+	// isAwaited is set until the process has the lock. Nothing may read its names before.
+	isAwaited atomic.Bool
 }
 
 // HeldLock returns the Lock with this name. Call it once, after taking the lock, and never release that.
 // Two processes that are alive at the same time, paused or not, on any machines, must never use one name.
 func HeldLock(name string) *Lock {
-	tag := HolderPrefix(name)
-	return &Lock{name: tag, process: tag + rand.Text()[:13] + "."}
+	l := &Lock{}
+	l.setName(name)
+	return l
 }
+
+// AwaitedLock returns a Lock that another process still holds. Call taken once, where you would call HeldLock.
+// Permits that are opened before then do not name the lock, so it proves nothing about them.
+func AwaitedLock() (l *Lock, taken func(name string)) {
+	wait := make(chan struct{})
+	l = &Lock{Wait: wait}
+	l.isAwaited.Store(true)
+	return l, func(name string) {
+		l.setName(name)
+		l.isAwaited.Store(false)
+		close(wait)
+	}
+}
+
+func (l *Lock) setName(name string) {
+	l.name = HolderPrefix(name)
+	l.process = l.name + rand.Text()[:13] + "."
+}
+
+// IsHeld reports whether this process has the lock, which may be nil.
+func (l *Lock) IsHeld() bool { return l != nil && !l.isAwaited.Load() }
 
 // HolderPrefix begins the holder of every permit that is opened under the lock with this name.
 func HolderPrefix(lockName string) string {
@@ -53,7 +77,7 @@ func HolderPrefix(lockName string) string {
 	return base64.RawURLEncoding.EncodeToString(sum[:tagBytes]) + "."
 }
 
-// HolderPrefix is the function of that name, for this lock.
+// HolderPrefix is the function of that name, for a lock that is held.
 func (l *Lock) HolderPrefix() string { return l.name }
 
 func containerMark(log *slog.Logger) string {
@@ -70,7 +94,7 @@ func containerMark(log *slog.Logger) string {
 
 // newHolder returns a nonce, which names any container, and the lock and this process if there is a lock.
 func (g *Guard) newHolder(scope KeyScope) string {
-	if l := g.lock; l != nil {
+	if l := g.lock; l.IsHeld() {
 		var digits [13]byte
 		number := strconv.AppendUint(digits[:0], l.holders.Add(1), 36)
 		return l.process + string(number) + g.containerMark + g.nodeMark + string(scope) + ident.GuardMark
@@ -84,7 +108,7 @@ func (l *Lock) isEarlier(holder string) bool {
 
 // HasOutlived reports whether the guard's lock proves a listed attempt's holder dead, with all its children.
 func (g *Guard) HasOutlived(attempt Attempt) bool {
-	if g.lock == nil || !g.lock.isEarlier(attempt.holder) {
+	if !g.lock.IsHeld() || !g.lock.isEarlier(attempt.holder) {
 		return false
 	}
 	select {

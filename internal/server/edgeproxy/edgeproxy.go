@@ -70,8 +70,9 @@ func Start(ctx context.Context, c *config.Edge, connect Connect, log *slog.Logge
 		return nil, err
 	}
 	p := &Proxies{config: c, log: log, nodes: map[string]*sinkNode{}, ownNames: ownNames(c), publicHost: publicHost(c)}
-	p.lock, p.self = hosting.Lock(c.DataDir, log), &pb.EdgeHolder{Name: c.Name, Holder: rand.Text()}
-	if p.lock != nil {
+	lock, awaitLock := hosting.LockWhenFree(c.DataDir, log)
+	p.lock, p.self = lock, &pb.EdgeHolder{Name: c.Name, Holder: rand.Text()}
+	if p.lock.IsHeld() {
 		p.self.Holder = p.lock.HolderPrefix()
 	}
 	p.services = &hosting.Set{Process: "edge " + c.Name, DataDir: c.DataDir, Cluster: p, Implement: p.implement}
@@ -83,6 +84,7 @@ func Start(ctx context.Context, c *config.Edge, connect Connect, log *slog.Logge
 	}
 	p.life, p.end = context.WithCancel(context.WithoutCancel(ctx))
 	p.running.Go(p.followMap)
+	p.running.Go(func() { awaitLock(p.life) })
 	return p, nil
 }
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An edge is told to stop during a call of 8 s, and its successor starts as soon as the port is free. Much later that one
 is killed during a call, and is restarted with the same dataDir. --control lets the first edge exit before the next."""
 
