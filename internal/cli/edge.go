@@ -59,6 +59,11 @@ No node has to restart. Start the edge with "rootfence edge --config".`,
 		check := (*config.Plan).CheckRevision
 		return cluster.editPlan(command.Context(), check, func(plan *config.Plan, dir string) error {
 			wanted.Name = args[0]
+			if plan.IsProxiedAtSharedEdges(wanted.Only) {
+				if err := checkNoSharedCalls(command.Context(), cluster, wanted.Only); err != nil {
+					return err
+				}
+			}
 			e, err := plan.AddEdgeIn(dir, wanted)
 			if err != nil {
 				return err

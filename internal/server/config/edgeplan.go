@@ -304,3 +304,12 @@ func (p *Plan) clusterEdges(dir string) (entries []client.ClusterEdge) {
 	}
 	return entries
 }
+
+// IsProxiedAtSharedEdges reports whether an edge that the services share may hold the service's permits.
+func (p *Plan) IsProxiedAtSharedEdges(service string) bool {
+	hasEdge := func(only string) bool {
+		return slices.ContainsFunc(p.Edges, func(e *EdgePlacement) bool { return e.Only == only })
+	}
+	s := p.service(service)
+	return s != nil && s.Handler == "http" && !s.Isolated && hasEdge("") && !hasEdge(service)
+}

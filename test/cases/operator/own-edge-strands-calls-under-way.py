@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """`edge add --service` runs while a shared edge has a proxied call of that service under way, as docs/edges.md says
 to do. The call ends well, and its root is then revoked. --control adds a shared edge."""
 

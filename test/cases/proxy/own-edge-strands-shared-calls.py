@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A call of 6 s is under way at a shared edge when the operator gives its service an edge of its own. Then both edges are
 started with their new files, as the command says. --control adds another shared edge."""
 
