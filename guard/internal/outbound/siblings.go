@@ -1,8 +1,11 @@
 package outbound
 
 import (
+	"bytes"
+	"encoding/base64"
 	"errors"
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -39,12 +42,36 @@ func (c *Credential) doubtSiblings(own string, tokens siblingTokens) {
 	}
 	p := newPattern(`[\w.~+/=-]{8,}`, "", errSiblingsToken)
 	p.isData = func(word []byte) bool {
-		for ; len(word) >= len(own); word = word[1:] {
-			if part := string(word[:len(own)]); part != own && tokens[string(fingerprintOfToken(part))] {
-				return false
-			}
-		}
-		return true
+		return len(word) < len(own) ||
+			!slices.ContainsFunc(readingsOf(word), func(text []byte) bool { return tokens.areIn(text, own) })
 	}
 	c.hidden = append(c.hidden, p)
+}
+
+// areIn reports whether text has one of the tokens, other than own.
+func (tokens siblingTokens) areIn(text []byte, own string) bool {
+	for word := range bytes.FieldsFuncSeq(text, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		for ; len(word) >= len(own); word = word[1:] {
+			if part := string(word[:len(own)]); part != own && tokens[string(fingerprintOfToken(part))] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// toStandardBase64 turns what neither alphabet has into zero bits, so that decoding goes on after it.
+var toStandardBase64 = strings.NewReplacer("-", "+", "_", "/", "=", "A", ".", "A", "~", "A")
+
+// readingsOf returns a word, and what it means as base64, wherever in the word that may begin.
+func readingsOf(word []byte) [][]byte {
+	const group = 4
+	readings, standard := [][]byte{word}, toStandardBase64.Replace(string(word))+"AAA"
+	for start := range group {
+		rest := standard[start:]
+		if text, err := base64.StdEncoding.DecodeString(rest[:len(rest)-len(rest)%group]); err == nil {
+			readings = append(readings, text)
+		}
+	}
+	return readings
 }

@@ -11,6 +11,8 @@ Sharing the tokens was the other choice. It fails where the two services have no
 
 **What failed.** We first refused the second service's token, which [stopped it at the upgrade](upgrade-stops-service-with-shared-client.md). That refusal had no effect while it was `INVALID`, which `Guard.NoteSecrets` takes for the answer of a node of version 5.
 
-**Still open.** A fingerprint finds only an exact copy, of the length of the proxy's own token. An encoded one shows, as test/cases/leads/sibling-service-shows-encoded-token.py expects. So does a bare token of another client or address.
+**Base64.** A fingerprint finds only an exact copy, so the proxy also decodes each long word, from each of the four places where base64 could begin in it.
 
-**Tests.** `TestServicesThatShareAnOAuthClientHearOfEachOthersTokens` in internal/core/control, and test/cases/leads/sibling-service-shows-oauth-token.py.
+**Still open.** The proxy tries only the length of its own token, so a longer one shows, as test/cases/leads/sibling-service-shows-longer-token.py expects. So does an escaped or wrapped one, and a bare token of another client or address.
+
+**Tests.** `TestServicesThatShareAnOAuthClientHearOfEachOthersTokens` in internal/core/control, test/cases/leads/sibling-service-shows-oauth-token.py and test/cases/leads/sibling-service-shows-encoded-token.py.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Two services share an OAuth client, and their API quotes its tokens in base64."""
 
 import runpy

@@ -2,16 +2,19 @@
 """No fault. Two services stand before one API, with the same credential file, which has an OAuth client. An agent of
 the one reads the API's log of requests, and uses a token from it after its revoke. --control leaves the other unused,
 and gives it no credential. With --base64 the log has the tokens in that encoding.
+With --uneven each token is longer than the last.
 """
 
 import base64
+import itertools
 import secrets
 import sys
 import time
 
 from proxyrig import CONTROL, Api, Cluster, Login, fetch, need, run
 
-login = Login(lambda: secrets.token_hex(20))
+sizes = itertools.count(20, 1 if "--uneven" in sys.argv else 0)
+login = Login(lambda: secrets.token_hex(next(sizes)))
 quoted, orders = [], []
 
 
