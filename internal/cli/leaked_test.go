@@ -96,11 +96,12 @@ func severalTokensOnALine(s *shift) {
 func idsThatLookLikeSecrets(s *shift) {
 	grant, err := s.api.CreateRoot(s.Context(), &apiv1.CreateRootRequest{Root: "b", Services: []string{"crm"}})
 	s.must(err)
-	ids := []string{grant.Token, "job-rfk_export_nightly"}
+	// test/cases/leads/older-root-named-by-token-is-revoked.py has such a root from release 0.6.0.
+	s.run("root", "create", grant.Token, "--service", "crm").ends(1, "has a token or an API key")
+	ids := []string{"job-rft1_import", "job-rfk_export_nightly"}
 	for _, id := range ids {
 		s.labelled(id, "by=thief")
 	}
-	s.revoke(ids[0]).ends(1, "it is a root's id, and also a token of epoch 1 of the root \"b\"")
 	s.revoke(ids[1], "--dry-run").ends(0)
 	s.write("list.csv", s.run("root", "list", "--label", "by=thief", "--csv").ends(0)+"\n")
 	for range 2 {

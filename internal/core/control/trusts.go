@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/selector"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -57,7 +58,8 @@ func checkTrust(t *apiv1.Trust) error {
 		if text != strings.TrimSpace(text) {
 			return reason.Invalid.Errorf("%.100q has a space at one end; remove it", text)
 		}
-		err = cmp.Or(err, limits.Text("a setting of the trust", text, limits.Label))
+		err = cmp.Or(err, limits.Text("a setting of the trust", text, limits.Label),
+			revocation.CheckNoSecret("a setting of the trust", text))
 	}
 	if t.CaPem != "" && (len(t.CaPem) > limits.TrustCAs || strings.Contains(t.CaPem, "PRIVATE KEY") ||
 		!x509.NewCertPool().AppendCertsFromPEM([]byte(t.CaPem))) {

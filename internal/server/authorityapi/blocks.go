@@ -47,7 +47,9 @@ func (a *Server) blockAndMatch(ctx context.Context, r *apiv1.RevokeRequest, acto
 	claim := pinClaim{r.RequestId, append(digestSelector(r, nil), 'B'), actor}
 	roots, whole, err := a.pinned(ctx, claim)
 	if err == nil && !whole {
-		block := &pb.BlockRecord{Labels: r.Labels, Stands: true, Actor: actor, Reason: revocation.Reason(r.Reason)}
+		block := &pb.BlockRecord{
+			Labels: a.labelsToBlock(r.Labels), Stands: true, Actor: actor, Reason: revocation.Reason(r.Reason),
+		}
 		if err := a.setBlock(ctx, &pb.SetBlock{Block: block, RequestId: r.RequestId}); err != nil {
 			return nil, err
 		}
@@ -62,6 +64,19 @@ func (a *Server) blockAndMatch(ctx context.Context, r *apiv1.RevokeRequest, acto
 		err = afterBlock(err)
 	}
 	return roots, err
+}
+
+// labelsToBlock hides any secret in a block's labels. The block loses nothing by that,
+// since from version 7 every node refuses a root with such a label.
+func (a *Server) labelsToBlock(given map[string]string) map[string]string {
+	if !a.ordersRequests() {
+		return given
+	}
+	labels := make(map[string]string, len(given))
+	for name, value := range given {
+		labels[revocation.Blot(name)] = revocation.Blot(value)
+	}
+	return labels
 }
 
 // setBlock has the labels' owner take the request, and then hands the owner's state to every shard.

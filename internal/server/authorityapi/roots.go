@@ -36,6 +36,7 @@ var stateNames = slices.Concat(revocation.States, revocation.NarrowerStates)
 // CreateRoot implements apiv1.AuthorityServer.
 func (a *Server) CreateRoot(ctx context.Context, r *apiv1.CreateRootRequest) (*apiv1.RootGrant, error) {
 	actor, err := a.authorize(ctx, access.Issuer)
+	err = cmp.Or(err, revocation.CheckNoSecret("the root's id", r.Root))
 	for name, value := range r.Labels {
 		if err == nil {
 			err = revocation.CheckNoSecret("a label", name+"="+value)

@@ -20,6 +20,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -148,7 +149,8 @@ func (h *hosted) prepareAdmit(p *parser, r *apiv1.AdmitRequest, op *sink.Op) err
 		return reason.Invalid.Errorf("payloadDigest has %d bytes; "+
 			"send the %d bytes of the payload's SHA-256, in JSON as base64", len(r.PayloadDigest), sha256.Size)
 	}
-	op.PayloadDigest, op.Holder, op.Operation = r.PayloadDigest, codec.BytesOf(r.Holder), codec.BytesOf(r.Operation)
+	op.PayloadDigest = r.PayloadDigest
+	op.Holder, op.Operation = codec.BytesOf(revocation.Blot(r.Holder)), codec.BytesOf(revocation.Blot(r.Operation))
 	op.Exclusive = r.Exclusive || strings.HasSuffix(r.Holder, ident.ExclusiveMark)
 	op.Voidable, op.Read, op.VoidScope = r.Voidable, r.Read, codec.BytesOf(r.VoidScope)
 	if err := takeTraits(h.server.config.Leased, r, op); err != nil {
@@ -193,7 +195,7 @@ func (h *hosted) prepareSettle(p *parser, r *apiv1.SettleRequest, op *sink.Op) e
 	if err := h.preparePermit(p, sink.Settle, r.Permit, op); err != nil {
 		return err
 	}
-	op.Outcome, op.ExternalRef, op.Payload = ident.ParseOutcome(r.Outcome), codec.BytesOf(r.ExternalRef), r.Result
+	op.Outcome, op.ExternalRef, op.Payload = ident.ParseOutcome(r.Outcome), blotReference(r.ExternalRef), r.Result
 	op.Declaration = codec.BytesOf(r.Declaration)
 	if r.Declaration != "" && !h.hasDeclaration(r.Declaration) {
 		// The service's owner never made this declaration, or has withdrawn it.
@@ -206,6 +208,16 @@ func (h *hosted) prepareSettle(p *parser, r *apiv1.SettleRequest, op *sink.Op) e
 		op.SetEmptyAnswer()
 	}
 	return cmp.Or(CheckSettlement(r), takeOutlasts(h.server.config.Leased, r, op))
+}
+
+// blotReference hides secrets in the part of a reference that auditors see.
+func blotReference(ref string) []byte {
+	public := externalref.Public(ref)
+	// The proxy must read a job's path back, or it would ask about another job.
+	if blotted := revocation.Blot(public); blotted != public && !strings.HasPrefix(ref, externalref.Job) {
+		ref = blotted + ref[len(public):]
+	}
+	return codec.BytesOf(ref)
 }
 
 // hasDeclaration needs no lease, since the holder was given the declaration under one.

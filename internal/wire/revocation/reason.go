@@ -1,7 +1,9 @@
 package revocation
 
 import (
+	"crypto/sha256"
 	"encoding/base64"
+	"encoding/hex"
 	"encoding/json"
 	"regexp"
 	"strings"
@@ -19,13 +21,32 @@ var (
 // Reason returns a person's text, such as a reason or a note, as it is stored: with only the prefix of each token,
 // API key and JSON Web Token. Auditors read it, and a pasted secret may still work. The text never grows.
 func Reason(given string) string {
-	if strings.Contains(given, "rft1_") || strings.Contains(given, "rfk_") {
+	if mayHoldOwnSecret(given) {
 		given = secret.ReplaceAllString(given, "${1}…")
 	}
 	if strings.Count(given, ".") >= 2 {
 		given = dotted.ReplaceAllStringFunc(given, hideWebToken)
 	}
 	return given
+}
+
+func mayHoldOwnSecret(text string) bool {
+	return strings.Contains(text, "rft1_") || strings.Contains(text, "rfk_")
+}
+
+// Blot is Reason for a text that programs compare, and that must not be refused. Each token or API key gives way to
+// a digest of the same length, so different texts stay different, and a shortened one is still known by its length.
+// It leaves a JSON Web Token alone, since an API may name a job by one, and a resolver must read that back.
+func Blot(given string) string {
+	if !mayHoldOwnSecret(given) {
+		return given
+	}
+	return secret.ReplaceAllStringFunc(given, func(found string) string {
+		prefix, _, _ := strings.Cut(found, "_")
+		sum := sha256.Sum256([]byte(found))
+		digest := hex.EncodeToString(sum[:])
+		return (prefix + "_…" + strings.Repeat(digest, len(found)/len(digest)+1))[:len(found)]
+	})
 }
 
 // CheckNoSecret refuses a name that Reason would change. A masked name could be another's.

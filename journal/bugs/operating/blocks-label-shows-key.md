@@ -1,8 +1,8 @@
 # A live API key in a block's label reaches auditors and the archive
 
-Status: open.
+Status: fixed.
 
-**Found by** a tester of the fixes to the operator's tools. No fix has been tried.
+**Found by** a tester of the fixes to the operator's tools.
 
 **Kind.** Security; a gap in 22648dc6. 0.6.0 has it too.
 
@@ -14,6 +14,9 @@ Status: open.
 
 **Cause.** Only `CreateRoot` calls `CheckNoSecret` for labels. `ListAuditEvents` masks only `Detail`.
 
-**A fix to try.** Refuse such a label in a new block (but not in a revoke or an unblock), and mask an event's other fields.
+**Fix.** From cluster version 7 a block is stored with a digest in the place of the secret. It blocks no less, since no root can be created with such a label. Refusing it would have refused its revoke too.
+A trust with a secret in any setting is refused.
 
-**Test.** test/cases/access/blocks-label-shows-key.py, which is expected to fail.
+**Cost.** Such a block is lifted by the label that `blocks` shows.
+
+**Test.** test/cases/access/blocks-label-shows-key.py.

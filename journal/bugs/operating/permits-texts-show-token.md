@@ -1,8 +1,8 @@
 # A worker's live token in its permit's operation, holder or reference reaches auditors
 
-Status: open.
+Status: fixed.
 
-**Found by** a tester of the fixes to the operator's tools. No fix has been tried.
+**Found by** a tester of the fixes to the operator's tools.
 
 **Kind.** Security; a gap in 22648dc6. 0.6.0 has it too.
 
@@ -14,6 +14,9 @@ Status: open.
 
 **Cause.** Only the authority's `SettlePermit` and `AmendOutcome` call `revocation.Reason`.
 
-**A fix to try.** Mask these where the sink takes them, after the check of the scope, and leave a reference's ` private:` part alone.
+**Fix.** The sink passes all three through `revocation.Blot`, which puts a digest of the same length in the place of each token or API key.
+A plain mask would have made two holders one, and a shortened operation look whole. A reference's private part and the path of a proxy's job stay whole, since the proxy reads them back.
 
-**Test.** test/cases/access/permits-texts-show-token.py, which is expected to fail.
+**Cost.** A guard cannot read a token back from these texts.
+
+**Test.** test/cases/access/permits-texts-show-token.py, and `TestBlottedTextsKeepTheirLengthsAndStayDifferent`.

@@ -1,6 +1,6 @@
 # A key in a person's note reached auditors
 
-Status: fixed in part.
+Status: fixed.
 
 **Found by** a tester of keys and identities. An operator's key in `permit settle --note` was whole in the audit log, the certificate, the ledger and the archive.
 
@@ -8,8 +8,8 @@ Status: fixed in part.
 
 **Fix.** Every note, a person's external reference, a bundle's title and a signal's report pass it before they are stored. A label or a carrier's name with a secret is refused, since a masked name could be another's.
 
-**Still open.** A root's id is not screened, as `test/cases/access/root-id-shows-key.py` shows. The lists of `revoke` are built and tested for ids that are tokens.
+A new root's id is refused in the same way. A root of an earlier release with such an id can still be revoked, as `test/cases/leads/older-root-named-by-token-is-revoked.py` shows.
 
-**Cost.** A program that puts a secret into a label or a carrier's name gets `INVALID`. Notes that were signed earlier cannot be changed, so their secrets must be revoked.
+**Cost.** A program that puts a secret into a label, a root's id or a carrier's name gets `INVALID`. Notes that were signed earlier cannot be changed, so their secrets must be revoked.
 
-**Test.** `TestNoStoredTextShowsAnAuditorASecret` and `test/cases/access/note-shows-key-and-token.py`.
+**Test.** `TestNoStoredTextShowsAnAuditorASecret`, `test/cases/access/note-shows-key-and-token.py` and `test/cases/access/root-id-shows-key.py`.

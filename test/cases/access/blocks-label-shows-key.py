@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A live API key in the label of a block must not reach auditors, as it does not from a root's label.
 
 --control puts it into the block's reason."""

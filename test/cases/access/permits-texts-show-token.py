@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A worker's own live token in its permit's operation or reference must not reach auditors. A person's reference is
 masked already. --control leaves the token out."""
 

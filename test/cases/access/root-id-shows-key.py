@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A key that is pasted as a root's id does not reach auditors. --control pastes it into a label."""
 
 from rig import CONTROL, Cluster, main
