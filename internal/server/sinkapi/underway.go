@@ -37,7 +37,7 @@ func (s *senders) note(p *apiv1.UnfencedProgress) error {
 	known, isKnown := s.byName[p.Sender]
 	if !isKnown {
 		if s.forgetSilent(); len(s.byName) >= maxSenders {
-			return reason.Overloaded.Errorf("over %d processes pass this service's requests without a token", maxSenders)
+			return reason.Overloaded.Errorf("over %d processes pass requests without a token", maxSenders)
 		}
 	}
 	if s.byName == nil {
