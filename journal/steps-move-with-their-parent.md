@@ -66,6 +66,7 @@ One seed failed for another reason. These seeds have far more carriers, and a sh
 so three followers installed snapshots for ever. That is the designed bound, which is 2 GiB in production. The seeds that hold so little now have pieces eight times as large.
 A third reading checked that this hides no other stall. With the small pieces, seed 4000000022 fails again. With the small pieces and `CatchUpBytes` of 64 KiB, all 100 seeds and the 24 storms with suspensions pass.
 So the stall is [the known one](bugs/replication/catch-up-never-ends.md), and the seeds that draw 64 KiB keep their small pieces.
+That stall was mended later, and [the larger pieces are gone](bugs/tests/tests-that-were-eased.md).
 
 ## A revoked parent and its children
 

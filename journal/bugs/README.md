@@ -908,6 +908,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [The hostile table failed on a crowded machine](tests/hostile-table-on-a-crowded-machine.md) | fixed in part |
+| [The race stage did not check real nodes and edges](tests/race-stage-skips-the-nodes.md) | fixed in part |
+| [Two tests were eased after a failure](tests/tests-that-were-eased.md) | fixed in part |
 | [The simulator's audit insisted on an effect from a carrier that was sealed meanwhile](tests/audit-insists-on-sealed-carrier.md) | fixed |
 | [The test of a node that is behind failed on a crowded machine](tests/backlog-test-fails-when-a-probe-is-late.md) | fixed |
 | [The independent check called a restore's abandoned permits violations](tests/checker-blames-abandoned-rows.md) | fixed |

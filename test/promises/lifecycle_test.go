@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,13 +38,15 @@ func TestSuspensionsAndRenewalsHoldWhileNodesAreKilled(t *testing.T) {
 		return err
 	}
 	paying, stop := context.WithCancel(ctx)
+	var expiring atomic.Bool // From then on, a payment that is still under way may meet the expiry.
 	var agents sync.WaitGroup
 	defer agents.Wait()
 	defer stop()
 	for range 8 {
 		agents.Go(func() {
 			for paying.Err() == nil {
-				if r := reason.Of(pay(paying)); r != "" && !r.Temporary() && !r.Uncertain() {
+				r := reason.Of(pay(paying))
+				if r != "" && !r.Temporary() && !r.Uncertain() && (r != reason.Revoked || !expiring.Load()) {
 					t.Errorf("a payment got %s", r)
 					return
 				}
@@ -73,7 +76,7 @@ func TestSuspensionsAndRenewalsHoldWhileNodesAreKilled(t *testing.T) {
 		must.Do(t, err)
 	}
 	stop()
-	agents.Wait() // A payment that is still under way could meet the expiry.
+	expiring.Store(true)
 	_, err = c.Renew(ctx, &apiv1.RenewRequest{Root: "run", Epoch: 1, TtlMs: 1})
 	must.Do(t, err)
 	localtest.Eventually(t, func() error {

@@ -13,10 +13,6 @@ const FirstSteppingSeed = 4_000_000_000
 
 func drawSteps(p *plan, random *rand.Rand) {
 	p.steps, p.grows = true, random.IntN(4) == 0
-	if p.tuning.CatchUpBytes <= 1<<10 {
-		// These runs have far more carriers, and a snapshot must be sent before so few held entries are dropped.
-		p.tuning.ChunkBytes *= 8
-	}
 	if random.IntN(4) == 0 {
 		p.archive = drawArchivePlan(random)
 	}
