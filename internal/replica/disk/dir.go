@@ -135,6 +135,6 @@ func (f *realFile) Write(data []byte, offset int64) error {
 	return nil
 }
 
-func (f *realFile) Sync() error { return syncData(f.file) }
+func (f *realFile) Sync() error { return SyncData(f.file) }
 
 func (f *realFile) Close() error { return errors.Join(f.file.Close(), unix.Munmap(f.staging)) }

@@ -11,5 +11,5 @@ func bypassCache(f *os.File) {
 	_, _ = unix.FcntlInt(f.Fd(), unix.F_NOCACHE, 1)
 }
 
-// syncData relies on File.Sync, which asks the drive to empty its cache too.
-func syncData(f *os.File) error { return f.Sync() }
+// SyncData relies on File.Sync, which asks the drive to empty its cache too.
+func SyncData(f *os.File) error { return f.Sync() }

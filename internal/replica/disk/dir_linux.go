@@ -12,7 +12,8 @@ func bypassCache(f *os.File) {
 	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT)
 }
 
-func syncData(f *os.File) error {
+// SyncData makes a file's contents durable, and does not wait for its times.
+func SyncData(f *os.File) error {
 	for {
 		if err := unix.Fdatasync(int(f.Fd())); err != unix.EINTR { //nolint:errorlint // a bare errno
 			return os.NewSyscallError("fdatasync", err)

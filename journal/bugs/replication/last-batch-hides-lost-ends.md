@@ -4,13 +4,13 @@ Status: fixed in part.
 
 **Found by** a reader of [an earlier entry](short-logs-follow-lagging-member.md). If two logs lose synced batches in a loss of power, and the third member lags, the group should stop. It went on without confirmed entries.
 
-**Cause.** `last-batch`, which shows such a loss, was synced only at a clean stop. The kernel may keep a write for half a minute.
+**Cause.** `last-batch`, which shows such a loss, was synced only at a clean stop. A first fix synced it 200 ms after a write, which only narrowed the gap.
 
-**Fix.** It is synced in the background, 200 ms after a write, and a failed sync stops the node.
+**Fix.** It is synced after the log and before any answer. The two syncs cannot overlap: an ordinary loss of power could then leave `last-batch` ahead of every member's log, and stop a group that had lost nothing.
 
-**Cost.** Up to five more syncs a second on each node. No answer waits for them.
+**Cost.** Each batch of a node's log takes two syncs in a row, so the disk's part of a commit's time doubles.
 
-**Still open.** A loss of the batches of those last 200 ms goes unseen: test/cases/disks/last-batch-hides-lost-ends.py. No member then has an undamaged copy, so this is outside the promises' assumptions.
-Syncing the file before each answer was not built. It must follow the log's sync, so it would double the time of every commit, and a disk that loses one synced write in a loss of power may lose the next too.
+**No fix exists if both disks also forget the synced `last-batch`.** Take two histories in which C is down. In the first, A and B lose power just before an effect arrives. In the second they confirm it, and their disks forget every write since that moment.
+All three disks are then the same in both histories, whatever a node writes and however often it syncs. The group must serve in the first, so it serves in the second. Only a witness that hears of each effect before its answer could tell, and that is a larger majority, as five replicas give.
 
-**Test.** `TestTheLastBatchIsSyncedSoonAndAFailureStopsTheLog`.
+**Tests.** test/cases/disks/last-batch-hides-lost-ends.py takes back the write to `last-batch` unless strace has seen it synced. test/cases/disks/two-disks-forget-synced-writes.py takes it back regardless, and shows what is left.

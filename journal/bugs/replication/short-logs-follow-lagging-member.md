@@ -23,4 +23,4 @@ An operator then restores, or empties the damaged directories to accept the loss
 **Tests.** `TestShortLogsDoNotFollowAMemberThatLags`, `TestShortLogsFollowAMemberThatHasAllThatTheyHad`, `TestDamageToTheLastEntryOfEveryCopyStopsTheGroup`,
 and [model/short.pml](../../../model/short.pml). The simulator's nodes now keep these marks too.
 
-**Not covered.** After a loss of power `last-batch` [may be a little old](last-batch-hides-lost-ends.md), and hide a loss of as much. A majority of empty or rolled-back disks knows of no loss at all.
+**Not covered.** A disk that [forgets its synced `last-batch` too](last-batch-hides-lost-ends.md) hides its loss. A majority of empty or rolled-back disks knows of no loss at all.
