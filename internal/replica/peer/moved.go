@@ -1,9 +1,13 @@
 package peer
 
 import (
+	"net"
+	"net/url"
 	"slices"
+	"strconv"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -15,6 +19,36 @@ type Move struct {
 	To   string `json:"to"`
 	// URL is the node's new one for clients. Release 0.6.0 did not write it.
 	URL string `json:"url,omitempty"`
+}
+
+// urlAfter returns the node's new URL, given the one in the map. Where the Move has none, the client port has moved
+// as the peer port has, which is how every release lays them out. The map's URL may be that of a copy's original.
+func (m *Move) urlAfter(listed string) string {
+	moved, err := url.Parse(listed)
+	if m.URL != "" || err != nil {
+		return m.URL
+	}
+	from, to, host := &url.URL{Host: m.From}, &url.URL{Host: m.To}, moved.Hostname()
+	if to.Hostname() != from.Hostname() {
+		if host = to.Hostname(); !limits.IsLoopback(host) {
+			moved.Scheme = "https"
+		}
+	}
+	moved.Host = net.JoinHostPort(host, strconv.Itoa(portOf(moved)+portOf(to)-portOf(from)))
+	return moved.String()
+}
+
+// portOf is for addresses that the map or the settings have checked.
+func portOf(u *url.URL) int {
+	port, _ := strconv.Atoi(u.Port())
+	return port
+}
+
+// mayHaveMovedBack reports that a Move in this node's file may have outlived its use. None has while the map still
+// lacks the node's own move. Whoever answers at a listed address then belongs to the cluster that this one is a copy of.
+func (t *Transport) mayHaveMovedBack() bool {
+	self := t.clusterMap.Load().Node(t.self)
+	return self == nil || t.moveOf(self) == nil
 }
 
 // moveOf returns the Move that applies to a node of the map, or nil.
@@ -40,10 +74,10 @@ func (t *Transport) addressOf(m *topology.Map, id topology.NodeID) string {
 // URLOf returns where clients reach a node of the map. That is its Move's URL, unless the node has moved back.
 func (t *Transport) URLOf(node *apiv1.Node) string {
 	move := t.moveOf(node)
-	if found, _ := t.foundAt.Load(topology.NodeID(node.Id)); move == nil || move.URL == "" || found == move.From {
+	if found, _ := t.foundAt.Load(topology.NodeID(node.Id)); move == nil || found == move.From {
 		return node.Url
 	}
-	return move.URL
+	return move.urlAfter(node.Url)
 }
 
 // locateMoved keeps a link to each node that has a Move, so that URLOf also knows of a node that gets no frames.

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/control"
@@ -53,6 +55,8 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 	}
 	for _, n := range m.Proto.Nodes {
 		if !n.Removed {
+			n = proto.CloneOf(n)
+			n.Url = s.config.URLOf(n)
 			health.Nodes = append(health.Nodes, &apiv1.NodeHealth{Node: n, Status: c.nodes[n.Name]})
 			health.Problems = append(health.Problems, c.nodeProblems(n.Name)...)
 		}

@@ -1,19 +1,11 @@
-# A moved copy's `status` gives the original's URLs as its own nodes', and calls them up
+# A moved copy's `status` gave the original's URLs as its own nodes', and called them up
 
-Status: open.
+Status: fixed.
 
-**Found by** a tester of the fixes to the operator's tools. No fix has been tried.
+**Found by** a tester of the fixes to the operator's tools, who ran `status` before an offline move was finished. A URL carries no id, so one that was pasted from there into `--cluster` led to the original.
 
-**Kind.** Wrong answer; a gap in c75e559b. 0.6.0 has it too.
+**Cause.** Only `GetMap` handed out the moved URLs. `GetHealth` gave the map's entries.
 
-**Promise.** Nodes hand out the moved URLs. A URL carries no id, so one that is pasted from here into `--cluster` leads to the original.
+**Fix.** `GetHealth` uses `URLOf` too. It costs nothing.
 
-**Trigger.** `status` after `set-address --offline`, before the move is finished.
-
-**Seen.** Every run. It is healthy, and does not say that a move is unfinished. By the code, the console's table is the same.
-
-**Cause.** Only `GetMap` uses `URLOf`; `GetHealth` gives the map's entries.
-
-**A fix to try.** Use `URLOf` there, and name the nodes whose move the map lacks.
-
-**Test.** test/cases/disks/copys-status-shows-originals-urls.py, which is expected to fail.
+**Test.** test/cases/disks/copys-status-shows-originals-urls.py.

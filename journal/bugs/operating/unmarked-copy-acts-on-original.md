@@ -1,12 +1,18 @@
-# A copy that no offline move has marked still passes for the original
+# A copy that no offline move has marked passed for the original
 
-Status: open.
+Status: fixed in part.
 
-**Found by** reading, while the other bugs of copies were fixed. See [the account of the false acknowledgement](copy-acknowledges-originals-revoke.md).
+**Found by** reading, while [the other bugs of copies](copy-acknowledges-originals-revoke.md) were fixed. A drill on a copy that 0.6.0 had moved revoked the original's root.
 
-**Cause.** Only `node set-address --offline` of 0.7.0 or later gives a copy an id of its own. A copy that was moved by hand or by 0.6.0, or that runs unchanged on other machines, has exactly the original's identity.
-Likewise, an SDK that is given nodes' URLs has no id. If only some of a copy's nodes were moved, it follows the map to the original's others.
+**Cause.** Such a copy has `movedPeers` with no URLs, and no `moveId`. Its nodes handed out the map's URLs, which are the original's. A link also dialled the listed address whenever the new one failed.
 
-**Why it stays.** Such a copy has the same files as a real cluster that was moved in that way, which must go on working. Refusing `movedPeers` without an id would stop every cluster that 0.6.0 has moved.
+**Fix.** A node works a missing URL out from the move, since the client port moves with the peer port. While the map lacks the node's own move, its file is not stale, so it dials no listed address of a moved peer.
 
-**Test.** test/cases/disks/unmarked-copy-acts-on-original.py shows it.
+**Cost.** A hand-written move that changes only a peer port must now give the `url`.
+
+**Rejected.** An id made from `movedPeers` would part the upgraded nodes of a moved cluster from those of 0.6.0. Refusing such files would stop that cluster.
+
+**No fix exists for a copy that keeps an address of the original's.** Suppose that only some of its nodes were moved without an id, or none. Its files are then exactly those of a real cluster in which those nodes have moved and the others have stayed.
+That cluster's nodes and clients must call the ones that stayed, and the original's nodes give the same answers in both cases. Likewise, once the copy's map has a node's own move, that node cannot tell a peer that has moved back from the original's.
+
+**Tests.** test/cases/disks/unmarked-copy-acts-on-original.py, `TestAMoveWithoutAURLNeverGivesTheListedOne` and `TestACopyWhosePeerIsDownDoesNotDialTheOriginal`. test/cases/disks/unmoved-copy-acts-on-original.py shows what is left.

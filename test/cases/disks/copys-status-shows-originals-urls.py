@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """`status` of a copy that was moved with --offline must not say that the original's addresses are its own nodes, and up.
 The original is stopped. --control finishes the move first."""
 

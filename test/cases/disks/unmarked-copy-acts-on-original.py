@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A copy of a cluster's files has ports of its own, as release 0.6.0 or an editor would give them: with no moveId.
 A drill revokes a root with the copy's cluster file. The original's root must stay live.
 
