@@ -43,15 +43,6 @@ func (n *Node) noteCopies(stored []topology.GroupID, recovered map[topology.Grou
 // hasMetOnlyCopies reports that the replica is a copy, and may not join on the answers so far.
 func (rule *restartRule) hasMetOnlyCopies() bool {
 	r := rule.replica
-	hasOriginal := func(p *peer) bool { return p.report != nil && p.report.isOfOriginal() }
+	hasOriginal := func(p *peer) bool { return p.report != nil && p.report.last.index > 0 && !p.report.isCopy }
 	return r.recovery.IsCopy() && !r.recovery.HasJoined() && !slices.ContainsFunc(rule.peers, hasOriginal)
-}
-
-// isOfOriginal reports that the member has a log, which is no copy. An answer of the sixth version cannot say so, but
-// a member that remembers has joined and caught up. An older answer says neither, and passes.
-func (a *report) isOfOriginal() bool {
-	if a.version == topology.SixthVersion && !a.remembers {
-		return false
-	}
-	return a.last.index > 0 && !a.isCopy
 }

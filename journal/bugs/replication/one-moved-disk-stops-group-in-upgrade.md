@@ -1,11 +1,11 @@
-# At cluster version 6, one moved directory stops a group that has two originals
+# At cluster version 6, one moved directory stopped a group that had two originals
 
-Status: open.
+Status: fixed.
 
 **Found by** a tester of the fixes to stops and copies. Midway through an upgrade without an archive, all the sinks stopped, and only the last leader's directory was moved. The group stayed down, and `status` said that no member had an original.
 
-**Cause.** The copy has the longest log. The originals cannot catch up until it leads, and [at version 6](backup-from-before-upgrade-forgets-revoke.md) it counts them as originals only once they have.
+**Cause.** [An earlier fix](backup-from-before-upgrade-forgets-revoke.md) assumed that an answer of version 6 cannot say that it is from a copy, so a copy trusted only members that had caught up. Here the copy had the longest log, and nobody could catch up without it.
 
-**Why it stays.** An answer of version 6 cannot tell a lagging original from a copy. Without the rule, restored backups forget an acknowledged revoke, which is worse than this outage.
+**Fix.** The assumption was wrong. Older programs do not read what follows an answer's farewell, so a copy now says there what it is. The same rule then holds at every version. It costs a few bytes in a copy's answers.
 
 **Tests.** test/cases/disks/one-moved-disk-stops-group-in-upgrade.py.

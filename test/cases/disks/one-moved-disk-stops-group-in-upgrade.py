@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Midway through an upgrade, the sinks run the new release and the authority 0.6.0. The sinks are stopped cleanly, the
 leader last, while an agent calls. Only that node's directory is moved to a new volume, and all are started. Two members
 have their originals, so the group must serve. --control upgrades the authority too."""
