@@ -30,6 +30,12 @@ const (
 	healthResigned
 	// healthRemote means that another member reaches a majority much sooner, or lately did.
 	healthRemote
+	// These are the flaws, with any of which it could not serve as the leader (fitness.go). Release 0.6.0 ignores them.
+	healthLacksTenant
+	healthCutFromMajority
+	healthCutFromAuthority
+
+	healthFlaws = healthLacksTenant | healthCutFromMajority | healthCutFromAuthority
 )
 
 func (e envelope) appendTo(b []byte) []byte {

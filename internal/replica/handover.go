@@ -45,12 +45,18 @@ func (l *leadership) lastResort() topology.NodeID {
 	if r.now-l.leavingSince < patience {
 		return 0
 	}
+	var flawed topology.NodeID
 	for _, id := range r.members.voters {
-		if id != r.node.self && r.peer(id).health&healthResigned == 0 && r.keepsUp(r.peer(id), r.raft.progressOf(id)) {
+		switch {
+		case id == r.node.self || r.peer(id).health&healthResigned != 0:
+		case !r.keepsUp(r.peer(id), r.raft.progressOf(id)):
+		case r.isMoreFlawed(r.peer(id)):
+			flawed = cmp.Or(flawed, id)
+		default:
 			return id
 		}
 	}
-	return 0
+	return flawed
 }
 
 // successorIsUnfit reports that hurrying to the successor would gain nothing, as when all the disks have stalled.

@@ -61,7 +61,7 @@ type confirmedReads struct {
 func (r *replica) beginLeadership() {
 	l := &leadership{r: r, lastIndex: r.applied.index, recentCommit: r.commit, nextRecentCommit: r.commit}
 	for _, p := range r.restart.peers {
-		p.fitSince = 0
+		p.fitSince, p.fitterSince = 0, 0
 	}
 	l.passes, l.unsent = map[topology.NodeID]promisedPass{}, r.openingEntries()
 	l.role = r.machine.Lead(l)

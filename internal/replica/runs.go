@@ -48,6 +48,8 @@ type peer struct {
 	appendedAt Instant
 	// fitSince is when it began to keep up with this leader, or 0.
 	fitSince Instant
+	// fitterSince is when it began to have fewer flaws than this leader, or 0.
+	fitterSince Instant
 	// snapshot is the index of the last one that this replica began to send it, or of the entries sent with that.
 	snapshot uint64
 }

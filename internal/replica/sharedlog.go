@@ -72,6 +72,12 @@ func (s *sharedLog) openTenants(r *replica) {
 	}
 }
 
+// lacksTenant reports that the map or the log has a tenant which this replica has not opened.
+func (r *replica) lacksTenant() bool {
+	s, shared := r.machine.(*sharedLog)
+	return shared && len(s.tenants) < len(r.group().Tenants()) || r.lacksTenantFor(r.unapplied.batches)
+}
+
 // lacksTenantFor reports that one of the committed entries is for a tenant that this replica cannot open yet.
 func (r *replica) lacksTenantFor(batches []*raftpb.Message) bool {
 	s, shared := r.machine.(*sharedLog)

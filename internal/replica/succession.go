@@ -35,15 +35,19 @@ func (r *replica) measureDistance() {
 	if !slices.ContainsFunc(voters, r.isBetterPlaced) {
 		return
 	}
+	if !r.isRemote() {
+		r.logger.Info("another member reaches a majority much sooner, so this one will not lead")
+	}
+	r.becomeRemote()
+}
+
+func (r *replica) becomeRemote() {
 	switch {
 	case r.isRemote():
 	case r.standBack == 0 || r.now-r.remoteUntil > lastStandBack:
 		r.standBack = firstStandBack
 	default:
 		r.standBack = min(2*r.standBack, lastStandBack)
-	}
-	if !r.isRemote() {
-		r.logger.Info("another member reaches a majority much sooner, so this one will not lead")
 	}
 	r.remoteUntil = r.now + r.standBack
 }
@@ -89,6 +93,13 @@ func (r *replica) chooseSuccessor() topology.NodeID {
 	for rank, id := range r.succession() {
 		if id == r.node.self || !slices.Contains(r.members.voters, id) || r.peer(id).fitSince == 0 {
 			continue
+		}
+		if r.shouldYieldTo(r.peer(id)) {
+			r.logger.Warn("this leader cannot serve, and another member can",
+				"lacks_service", r.flaws&healthLacksTenant != 0,
+				"cut_from_authority", r.flaws&healthCutFromAuthority != 0)
+			r.becomeRemote()
+			return id
 		}
 		// A leader whose rounds are late has much under way, which the next would have to take up.
 		settled := r.now-max(r.peer(id).fitSince, r.steady.lateAt) >= settleTime

@@ -48,6 +48,7 @@ func (n *Router) dispatchCall(from way, kind frames.Kind, group topology.GroupID
 	case frames.EchoRequest:
 		n.sendBy(from, frames.LaneUrgent, frames.New(frames.Echo, 0, 0))
 	case frames.Echo:
+		n.watchlist.heard(from.node)
 		n.detours.heard(from)
 	default:
 		return false

@@ -129,11 +129,14 @@ type Router struct {
 	detours *detours
 	seen    seenRequests
 	seekers seekers
+
+	watchlist watchlist
 }
 
 // New returns the Router of one process. No earlier process of the node may have had the same run.
 func New(self topology.NodeID, run uint64, host Host, peers Peers) *Router {
 	n := &Router{self: self, host: host, peers: peers}
+	n.watchlist.nodes = map[topology.NodeID]watched{}
 	n.calls, n.detours = newCalls(n, run), &detours{router: n, doubted: map[topology.NodeID]*doubt{}}
 	return n
 }

@@ -74,6 +74,13 @@ func (l *link) answers(now instant) bool {
 	return l != nil && len(l.samples) > 0 && (l.askedAt == 0 || now-l.askedAt < silentAfter)
 }
 
+func (l *link) onwardTo(id topology.NodeID) time.Duration {
+	if took, answers := l.onward[id]; answers {
+		return took
+	}
+	return never
+}
+
 func (l *link) usual() time.Duration { return min(l.best[0], l.best[1]) }
 
 func (l *link) present() time.Duration {

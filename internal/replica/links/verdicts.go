@@ -63,12 +63,18 @@ func (m *Monitor) IsBetterPlaced(other topology.NodeID, voters []topology.NodeID
 	if own == never || !l.answers(m.host.Now()) {
 		return false
 	}
-	return isMuchSlower(own, toMajority(other, voters, func(id topology.NodeID) time.Duration {
-		if took, answers := l.onward[id]; answers {
-			return took
-		}
-		return never
-	}))
+	return isMuchSlower(own, toMajority(other, voters, l.onwardTo))
+}
+
+// IsCutFromMajority reports that this node reaches no majority of the voters, though a voter that it reaches does.
+func (m *Monitor) IsCutFromMajority(voters []topology.NodeID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	hasMajority := func(other topology.NodeID) bool {
+		l := m.links[other]
+		return l.answers(m.host.Now()) && toMajority(other, voters, l.onwardTo) != never
+	}
+	return len(voters) > 0 && m.ownToMajority(voters, provenOf) == never && slices.ContainsFunc(voters, hasMajority)
 }
 
 // HasDegraded reports that this node reaches a majority much later than it used to, which distance cannot explain.

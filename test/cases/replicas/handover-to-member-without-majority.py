@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Of five members two are gone, and the link between the preferred leader and one other breaks. The third still reaches
 both, so it must lead steadily. --control breaks the link between the other two."""
 

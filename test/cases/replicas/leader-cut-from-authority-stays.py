@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A partition's leader loses its links to the authority's nodes, and keeps those to the other sinks. Those two reach
 everything, so the partition must serve and be fenced. --control breaks that node's other links too."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """One sink's machine is put back from an image that was made before `service add --shared`, so its data and its files
 are both old. Later the leader's process is killed and started. The two sound members must serve again.
 --control makes the image after the service was added."""
