@@ -77,6 +77,8 @@ type Config struct {
 	Keepsakes Keepsakes
 	// Archives says that the machines check a suspect group against an archive, so copied disks need no vouch.
 	Archives bool
+	// LogStepIsDisk is for a Shell whose Disk never blocks, and which plays a slow one by delaying the step of "log".
+	LogStepIsDisk bool
 	// Open has the state machine for each kind of group.
 	Open map[string]Open
 	// CanRun, if set, reports whether Open can make the group's machine.

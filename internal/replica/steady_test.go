@@ -101,3 +101,19 @@ func TestAStallThatAllDisksSharedMovesNoLeader(t *testing.T) {
 		t.Errorf("the term went from %d to %d", term, now)
 	}
 }
+
+func TestAWriterThatWaitsForAProcessorMovesNoLeader(t *testing.T) {
+	w := newWorld(t, 1, 3, A, B, C)
+	w.crash(A)
+	w.node(A).lacksCores = true
+	w.start(A)
+	w.run(10*time.Second, A, B, C)
+	term := w.node(A).status().Term
+	w.node(A).stalled = true
+	w.submit(A)
+	w.run(2*time.Second, A, B, C)
+	if now := w.node(A).status().Term; now != term || !w.leads(A) {
+		t.Errorf("the term went from %d to %d", term, now)
+	}
+	w.heal(A, B, C)
+}

@@ -66,6 +66,7 @@ func (n *node) start() {
 	p.Node, err = replica.Start(replica.Config{
 		Self: n.id, Map: mapOf(n.state), Shell: p, Disk: n.log, Volume: failingVolume{n.volume, n},
 		Open: p.spyOn(w.machinesWith(archived)), Log: slog.New(logHandler{node: n}), Tuning: w.plan.tuning,
+		LogStepIsDisk:  true,
 		Peers:          access.Peers{Map: func() *topology.Map { return p.Map() }, Certified: w.certified},
 		HighestVersion: highestVersion, Marks: &n.marks, Keepsakes: &n.keepsakes, Archives: p.archives,
 	})

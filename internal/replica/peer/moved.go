@@ -45,7 +45,7 @@ func portOf(u *url.URL) int {
 }
 
 // mayHaveMovedBack reports that a Move in this node's file may have outlived its use. None has while the map still
-// lacks the node's own move. Whoever answers at a listed address then belongs to the cluster that this one is a copy of.
+// lacks the node's own move. Whoever answers at a listed address then belongs to the original of this copy.
 func (t *Transport) mayHaveMovedBack() bool {
 	self := t.clusterMap.Load().Node(t.self)
 	return self == nil || t.moveOf(self) == nil
