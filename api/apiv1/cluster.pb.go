@@ -1386,6 +1386,8 @@ type NodeStatus struct {
 	Archives bool `protobuf:"varint,55,opt,name=archives,proto3" json:"archives,omitempty"`
 	// How long its disk would last at the recent rate. Absent if the disk is not filling.
 	DiskDaysLeft *float64 `protobuf:"fixed64,56,opt,name=disk_days_left,json=diskDaysLeft,proto3,oneof" json:"disk_days_left,omitempty"`
+	// How much more it can store before it is nearly low on disk. It may be negative. Release 0.6.0 does not say.
+	RoomBytes *int64 `protobuf:"varint,57,opt,name=room_bytes,json=roomBytes,proto3,oneof" json:"room_bytes,omitempty"`
 	// The requests without a token that it has let pass since it started, by service.
 	UnfencedRequests map[string]uint64 `protobuf:"bytes,120,rep,name=unfenced_requests,json=unfencedRequests,proto3" json:"unfenced_requests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// What proxies and gateways have told it about such requests in the last minute.
@@ -1598,6 +1600,13 @@ func (x *NodeStatus) GetDiskDaysLeft() float64 {
 	return 0
 }
 
+func (x *NodeStatus) GetRoomBytes() int64 {
+	if x != nil && x.RoomBytes != nil {
+		return *x.RoomBytes
+	}
+	return 0
+}
+
 func (x *NodeStatus) GetUnfencedRequests() map[string]uint64 {
 	if x != nil {
 		return x.UnfencedRequests
@@ -1659,7 +1668,13 @@ type ReplicaStatus struct {
 	// With lost: its log may have had later entries too.
 	LostUnknown bool `protobuf:"varint,23,opt,name=lost_unknown,json=lostUnknown,proto3" json:"lost_unknown,omitempty"`
 	// Its checkpoint has these voters and learners, and its log has no later change of them.
-	MembersSaved  bool `protobuf:"varint,24,opt,name=members_saved,json=membersSaved,proto3" json:"members_saved,omitempty"`
+	MembersSaved bool `protobuf:"varint,24,opt,name=members_saved,json=membersSaved,proto3" json:"members_saved,omitempty"`
+	// The size of its log's store, a few seconds ago.
+	StoreBytes int64 `protobuf:"varint,25,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`
+	// Its disk could not hold a snapshot of that size beside the store.
+	LacksRoomForSnapshot bool `protobuf:"varint,26,opt,name=lacks_room_for_snapshot,json=lacksRoomForSnapshot,proto3" json:"lacks_room_for_snapshot,omitempty"`
+	// Its node has lately read that store through for a member with decay, and found no damage.
+	StoreIsSound  bool `protobuf:"varint,27,opt,name=store_is_sound,json=storeIsSound,proto3" json:"store_is_sound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1806,6 +1821,27 @@ func (x *ReplicaStatus) GetMembersSaved() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetStoreBytes() int64 {
+	if x != nil {
+		return x.StoreBytes
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLacksRoomForSnapshot() bool {
+	if x != nil {
+		return x.LacksRoomForSnapshot
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetStoreIsSound() bool {
+	if x != nil {
+		return x.StoreIsSound
+	}
+	return false
+}
+
 // Names an entry of a group's log. One with a higher term is later, whatever its index.
 type LogPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1913,6 +1949,7 @@ type Health struct {
 	// What RegisterKeys last recorded, if anything.
 	Fingerprints *KeyFingerprints `protobuf:"bytes,211,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	// What automatic repair will do about each silent node, or why it cannot, in words.
+	// They also name the nodes that have no room to catch up by a snapshot.
 	Repairs []string `protobuf:"bytes,300,rep,name=repairs,proto3" json:"repairs,omitempty"`
 	// The suspensions of whole services. ListServiceSuspensions says how far each has come.
 	Suspensions   []*ServiceSuspension `protobuf:"bytes,500,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
@@ -4316,7 +4353,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xdc\t\n" +
+	"\x14GetNodeStatusRequest\"\x8f\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06caller\x18\x1e \x01(\tR\x06caller\x12*\n" +
@@ -4343,7 +4381,9 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06issuer\x18\x17 \x01(\tR\x06issuer\x125\n" +
 	"\x16partitionable_services\x18F \x03(\tR\x15partitionableServices\x12\x1a\n" +
 	"\barchives\x187 \x01(\bR\barchives\x12)\n" +
-	"\x0edisk_days_left\x188 \x01(\x01H\x00R\fdiskDaysLeft\x88\x01\x01\x12[\n" +
+	"\x0edisk_days_left\x188 \x01(\x01H\x00R\fdiskDaysLeft\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"room_bytes\x189 \x01(\x03H\x01R\troomBytes\x88\x01\x01\x12[\n" +
 	"\x11unfenced_requests\x18x \x03(\v2..rootfence.v1.NodeStatus.UnfencedRequestsEntryR\x10unfencedRequests\x12L\n" +
 	"\x11unfenced_progress\x18\xdb\x05 \x03(\v2\x1e.rootfence.v1.UnfencedProgressR\x10unfencedProgress\x12(\n" +
 	"\x10open_files_limit\x18+ \x01(\x04R\x0eopenFilesLimit\x12B\n" +
@@ -4352,7 +4392,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x15UnfencedRequestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x11\n" +
-	"\x0f_disk_days_left\"\xd0\x03\n" +
+	"\x0f_disk_days_leftB\r\n" +
+	"\v_room_bytes\"\xce\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -4371,7 +4412,11 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x04last\x18\x15 \x01(\v2\x19.rootfence.v1.LogPositionR\x04last\x12-\n" +
 	"\x04lost\x18\x16 \x01(\v2\x19.rootfence.v1.LogPositionR\x04lost\x12!\n" +
 	"\flost_unknown\x18\x17 \x01(\bR\vlostUnknown\x12#\n" +
-	"\rmembers_saved\x18\x18 \x01(\bR\fmembersSaved\"7\n" +
+	"\rmembers_saved\x18\x18 \x01(\bR\fmembersSaved\x12\x1f\n" +
+	"\vstore_bytes\x18\x19 \x01(\x03R\n" +
+	"storeBytes\x125\n" +
+	"\x17lacks_room_for_snapshot\x18\x1a \x01(\bR\x14lacksRoomForSnapshot\x12$\n" +
+	"\x0estore_is_sound\x18\x1b \x01(\bR\fstoreIsSound\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x12\n" +

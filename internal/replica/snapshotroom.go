@@ -23,6 +23,9 @@ const (
 // it replaces gives that back.
 func (n *Node) snapshotFloor() int64 { return n.config.Tuning.ReserveBytes / 4 }
 
+// SnapshotRoom returns the size of the largest snapshot that the node could take. It is safe for concurrent use.
+func (n *Node) SnapshotRoom() int64 { return n.writer.free.Load() - n.snapshotFloor() }
+
 // shortage holds the next snapshot off until the disk has the free space that it needs at least, or until retryAt.
 type shortage struct {
 	of      position

@@ -30,13 +30,23 @@ type stores struct {
 	main, incoming, kept store.DB
 }
 
-func (s *stores) name(suffix string) string { return fmt.Sprintf("group-%d%s", s.group, suffix) }
+func (s *stores) name(suffix string) string { return StoreName(s.group) + suffix }
+
+// StoreName returns the name of a log's main store.
+func StoreName(log topology.GroupID) string { return fmt.Sprintf("group-%d", log) }
+
+// GroupOfStore returns the group that a store's name belongs to, or 0.
+func GroupOfStore(name string) (id topology.GroupID) {
+	if _, err := fmt.Sscanf(name, "group-%d", &id); err != nil {
+		return 0
+	}
+	return id
+}
 
 func storedGroups(volume store.Volume) (groups []topology.GroupID, err error) {
 	names, err := volume.List()
 	for _, name := range names {
-		var id topology.GroupID
-		if _, err := fmt.Sscanf(name, "group-%d", &id); err == nil {
+		if id := GroupOfStore(name); id != 0 {
 			groups = append(groups, id)
 		}
 	}

@@ -4,7 +4,7 @@
 //
 // Invariants:
 //   - At most one member of a group is not yet a voter.
-//   - A replica goes only to a node that answers, is set up for it, and is in a free zone.
+//   - A replica goes only to a node that answers, is set up for it, has room for it, and is in a free zone.
 //   - That node is a voter already, or a standby of which every present and former member knows.
 //   - A group moves only while it has a leader, and a majority of its members is ready.
 //   - The map names a member that was moved away as leaving until the group is settled, also while repair is off.
@@ -28,6 +28,8 @@ type View struct {
 	Answers func(topology.NodeID) bool
 	// Accepts reports that the node is fit for another replica, and is set up for the group.
 	Accepts func(topology.NodeID, *topology.Group) bool
+	// LacksRoom, if set, reports that the node's disk could not take that many copies of the group's store.
+	LacksRoom func(node topology.NodeID, group topology.GroupID, copies int64) bool
 	// SavedMap returns the version of the map on the node's disk, or 0 if it is not known.
 	SavedMap func(topology.NodeID) uint64
 	// Groups lacks those that have no leader.
@@ -131,7 +133,7 @@ func (p *planner) repair(g *topology.Group, lost topology.NodeID) bool {
 		heirs = heirs[at : at+1]
 	}
 	if heirs = slices.DeleteFunc(p.inBestZone(heirs), func(id topology.NodeID) bool {
-		return p.arriving[id] >= MaxArriving
+		return p.arriving[id] >= MaxArriving || !p.hasRoom(g, id, int64(1+p.arriving[id]))
 	}); len(heirs) == 0 {
 		return false
 	}
@@ -155,9 +157,16 @@ func (p *planner) inBestZone(nodes []topology.NodeID) []topology.NodeID {
 	return slices.DeleteFunc(nodes, func(id topology.NodeID) bool { return p.m.ZoneRank(id) > best })
 }
 
-// mayShare keeps a replica from leaving a leader zone merely to even out the shares.
+// mayShare keeps a replica from leaving a leader zone merely to even out the shares. Nobody needs a share, so it
+// also leaves room for the store to grow, and for a snapshot beside it.
 func (p *planner) mayShare(g *topology.Group, from, to topology.NodeID) bool {
-	return weight(g) > 0 && p.isWhole(g) && p.mayTake(g, from, to) && p.m.ZoneRank(to) <= p.m.ZoneRank(from)
+	return weight(g) > 0 && p.isWhole(g) && p.mayTake(g, from, to) && p.m.ZoneRank(to) <= p.m.ZoneRank(from) &&
+		p.hasRoom(g, to, 2)
+}
+
+// hasRoom matters because one member that is low on disk makes its whole group refuse effects.
+func (p *planner) hasRoom(g *topology.Group, to topology.NodeID, copies int64) bool {
+	return p.LacksRoom == nil || slices.Contains(p.Groups[g.ID].Voters, to) || !p.LacksRoom(to, g.ID, copies)
 }
 
 func (p *planner) mayTake(g *topology.Group, from, to topology.NodeID) bool {
@@ -165,7 +174,7 @@ func (p *planner) mayTake(g *topology.Group, from, to topology.NodeID) bool {
 }
 
 func (p *planner) fits(g *topology.Group, from, to topology.NodeID) bool {
-	return !slices.Contains(g.Members, to) && p.m.HasFreeZone(g, from, to) &&
+	return !slices.Contains(g.Members, to) && p.m.HasFreeZone(g, from, to) && p.hasRoom(g, to, 1) &&
 		!slices.ContainsFunc(g.Tenants(), func(tenant *topology.Group) bool { return !p.Accepts(to, tenant) })
 }
 

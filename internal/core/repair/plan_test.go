@@ -28,7 +28,9 @@ type scene struct {
 	standbys []*apiv1.Standby
 	// unsaved lack the newest map.
 	unsaved ids
-	edit    func(*apiv1.ClusterMap)
+	// room has how many stores fit on the nodes whose disks are small.
+	room map[topology.NodeID]int64
+	edit func(*apiv1.ClusterMap)
 }
 
 func (s scene) build() (*topology.Map, repair.View, *repair.Attendance) {
@@ -67,6 +69,10 @@ func (s scene) build() (*topology.Map, repair.View, *repair.Attendance) {
 		Accepts: func(id topology.NodeID, _ *topology.Group) bool {
 			return !isSilent(id) && !slices.Contains(s.unfit, id)
 		},
+		LacksRoom: func(id topology.NodeID, _ topology.GroupID, copies int64) bool {
+			room, isSmall := s.room[id]
+			return isSmall && room < copies
+		},
 		SavedMap: func(id topology.NodeID) uint64 {
 			if isSilent(id) || slices.Contains(s.unsaved, id) {
 				return p.Version - 1
@@ -98,7 +104,13 @@ func TestPlan(t *testing.T) {
 		scene
 		want string
 	}{
-		"a lost node":         {scene{zones: "abcc", groups: "123", silent: ids{3}, minutes: 3}, "g1:3>4"},
+		"a lost node": {scene{zones: "abcc", groups: "123", silent: ids{3}, minutes: 3}, "g1:3>4"},
+		"a spare that is too small": {
+			scene{
+				zones: "abccc", groups: "123", silent: ids{3}, minutes: 3, room: map[topology.NodeID]int64{4: 0, 5: 1},
+			},
+			"g1:3>5",
+		},
 		"a reboot":            {scene{zones: "abcc", groups: "123", silent: ids{3}, minutes: 2}, ""},
 		"no free zone":        {scene{zones: "abca", groups: "123", silent: ids{3}, minutes: 3}, ""},
 		"one zone":            {scene{zones: "aaaa", groups: "123", silent: ids{3}, minutes: 3}, ""},

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rootfence/rootfence/internal/replica"
@@ -54,6 +55,8 @@ type Host struct {
 	data   *dataDir
 	meters meters
 	close  func() error
+
+	storeBytes atomic.Pointer[map[topology.GroupID]int64]
 }
 
 // Bootstrap makes a stopped node a founding member of groups. It refuses a group that the directory already has.
@@ -122,6 +125,7 @@ func Start(config Config) (*Host, error) {
 	if err := errors.Join(data.noteUser(userOf(&config)), data.noteBirth()); err != nil {
 		return nil, errors.Join(fmt.Errorf("marking the data directory: %w", err), h.Close())
 	}
+	h.watchStores(config.DataDir)
 	return h, nil
 }
 

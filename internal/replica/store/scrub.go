@@ -66,7 +66,9 @@ func (s *Scrubber) Totals() (bytes, damaged uint64) { return s.bytes.Load(), s.d
 
 // Decay is a file that could not be read.
 type Decay struct {
-	Err error
+	// Store is the name of the file's store.
+	Store string
+	Err   error
 	// Persists reads the file again. It reports false once the error has passed, or the store has no need of the file.
 	Persists func() bool
 	// Mark has each read of the store fail from then on.
@@ -80,11 +82,8 @@ func (s *Scrubber) Pass(ctx context.Context, wait func(bytes int), found func(De
 		store *scrubbed
 		name  string
 	}
-	s.mu.Lock()
-	stores := slices.Collect(maps.Keys(s.stores))
-	s.mu.Unlock()
 	var files []file
-	for _, store := range stores {
+	for _, store := range s.openStores() {
 		for _, name := range store.liveFiles() {
 			files = append(files, file{store, name})
 		}
@@ -108,12 +107,34 @@ func (s *Scrubber) Pass(ctx context.Context, wait func(bytes int), found func(De
 			err = fmt.Errorf("%s: %w", store.files.PathJoin(store.dir, name), err)
 			s.damaged.Add(1)
 			found(Decay{
+				Store:    store.files.PathBase(store.dir),
 				Err:      err,
 				Persists: func() bool { return isDamaged(store.read(name, afterRead)) },
 				Mark:     func() { store.health.markCorrupt(err) },
 			})
 		}
 	}
+}
+
+func (s *Scrubber) openStores() []*scrubbed {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.stores))
+}
+
+// IsSound reads one store through at full speed, as a snapshot would. It reports false unless the store is open.
+func (s *Scrubber) IsSound(ctx context.Context, name string) bool {
+	for _, store := range s.openStores() {
+		if store.files.PathBase(store.dir) != name {
+			continue
+		}
+		files := store.liveFiles()
+		return store.health.stopped.Err() == nil && !slices.ContainsFunc(files, func(file string) bool {
+			err := store.read(file, func(int) error { return ctx.Err() })
+			return err != nil && slices.Contains(store.liveFiles(), file)
+		})
+	}
+	return false
 }
 
 // liveFiles returns none for a store that is closed, or is known to be damaged.

@@ -48,7 +48,11 @@ func (e *examiner) end(nonce uint64) {
 
 // inspect finds the nodes that answer, and has them try their disks and their links to each other.
 func (s *Server) inspect(ctx context.Context, m *topology.Map) *cluster {
-	probe := &pb.Probe{Nonce: rand.Uint64(), Examination: &pb.Examination{}}
+	return s.inspectFor(ctx, m, &pb.Examination{})
+}
+
+func (s *Server) inspectFor(ctx context.Context, m *topology.Map, wanted *pb.Examination) *cluster {
+	probe := &pb.Probe{Nonce: rand.Uint64(), Examination: wanted}
 	others, hidden := s.findNodes(ctx)
 	for _, id := range append(slices.Clip(others), s.config.Self) {
 		probe.Examination.Peers = append(probe.Examination.Peers, uint64(id))
@@ -160,6 +164,7 @@ func (s *Server) othersHear(ctx context.Context, c *cluster, silent uint64) bool
 // examine answers a probe once the disk has synced, and those of its peers that share a group with this node have
 // answered, or the time is up.
 func (s *Server) examine(ctx context.Context, asked *pb.Probe) *pb.Probe {
+	checked := s.checkStore(ctx, topology.GroupID(asked.Examination.CheckStore))
 	ctx, cancel := context.WithTimeout(ctx, examinationTime)
 	defer cancel()
 	written, synced := context.WithCancel(context.Background())
@@ -178,9 +183,11 @@ func (s *Server) examine(ctx context.Context, asked *pb.Probe) *pb.Probe {
 	})
 	heard := s.collect(ctx, peers, &pb.Probe{Nonce: rand.Uint64(), Version: s.config.Cache.State().Version},
 		examinationTime)
-	select {
-	case <-written.Done():
-	case <-ctx.Done():
+	for _, done := range []<-chan struct{}{written.Done(), checked} {
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
 	}
 	answer := s.answer(asked)
 	answer.Examination = <-found

@@ -51,7 +51,8 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 		ClusterId: m.Proto.ClusterId, MapVersion: m.Proto.Version, ClusterVersion: uint32(m.RecordedVersion()),
 		Groups: c.groups, Observed: observedServices(s.config.Cache.State()),
 		Suspensions:  s.config.Cache.State().Suspensions.GetStanding(),
-		Fingerprints: s.config.Cache.State().Fingerprints, Repairs: repair.Outlook(m, s.viewOf(m, c)),
+		Fingerprints: s.config.Cache.State().Fingerprints,
+		Repairs:      append(repair.Outlook(m, s.viewOf(m, c)), c.snapshotOutlook()...),
 	}
 	for _, n := range m.Proto.Nodes {
 		if !n.Removed {

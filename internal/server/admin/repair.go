@@ -84,8 +84,9 @@ func (c *cluster) forRepair(m *topology.Map, keys *apiv1.KeyFingerprints, peers 
 			return fit[id] && mayStandBy(peers, id, g) && canHold(n, g.Kind, g.Service) &&
 				!slices.Contains(n.UnusableServices, g.Service)
 		},
-		SavedMap: func(id topology.NodeID) uint64 { return c.nodes[m.NodeName(id)].GetSavedMapVersion() },
-		Groups:   map[topology.GroupID]repair.Standing{},
+		SavedMap:  func(id topology.NodeID) uint64 { return c.nodes[m.NodeName(id)].GetSavedMapVersion() },
+		LacksRoom: c.lacksRoom,
+		Groups:    map[topology.GroupID]repair.Standing{},
 	}
 	for _, g := range c.groups {
 		if leader := leaderOf(g); leader != nil {

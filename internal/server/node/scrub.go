@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/internal/base/pause"
+	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 )
 
@@ -38,7 +39,8 @@ func (n *node) scrubStores(ctx context.Context) {
 	}
 }
 
-// repairWhenSpared waits while another member is down. Damage that no call has met yet must not stop a group.
+// repairWhenSpared waits while another member is down, or none has a sound copy. Damage that no call has met yet
+// must not stop a group.
 // Each wait is random, or members that started together would each count on the others, and give up all at once.
 func (n *node) repairWhenSpared(ctx context.Context, decay store.Decay) {
 	n.log.Error("a store has decayed, and will be copied from the other members", "error", decay.Err)
@@ -49,7 +51,7 @@ func (n *node) repairWhenSpared(ctx context.Context, decay store.Decay) {
 			n.log.Info("the store no longer has that damage", "error", decay.Err)
 			return
 		}
-		if n.admin.CanSpareReplicas(ctx) {
+		if n.admin.CanSpareReplicas(ctx) && n.admin.HasSoundCopy(ctx, replica.GroupOfStore(decay.Store)) {
 			decay.Mark()
 			n.host.CheckStores()
 			return
@@ -60,7 +62,7 @@ func (n *node) repairWhenSpared(ctx context.Context, decay store.Decay) {
 func (s *storeScrub) problems(node string) []string {
 	if damage := s.waiting.Load(); damage != nil {
 		return []string{"node " + node + " has a damaged store, which it replaces once the other members of its " +
-			"groups are ready: " + (*damage).Error()}
+			"groups are ready, and one has a sound copy: " + (*damage).Error()}
 	}
 	return nil
 }

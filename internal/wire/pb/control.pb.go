@@ -2411,7 +2411,9 @@ type Examination struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Peers []uint64               `protobuf:"varint,1,rep,packed,name=peers,proto3" json:"peers,omitempty"`
 	// The nodes that have not answered the sender. The answer has those of them that its own node has heard.
-	Unheard       []uint64 `protobuf:"varint,2,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
+	Unheard []uint64 `protobuf:"varint,2,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
+	// A log whose store the node should read through, since the asking node wants a copy of it.
+	CheckStore    uint32 `protobuf:"varint,10,opt,name=check_store,json=checkStore,proto3" json:"check_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2458,6 +2460,13 @@ func (x *Examination) GetUnheard() []uint64 {
 		return x.Unheard
 	}
 	return nil
+}
+
+func (x *Examination) GetCheckStore() uint32 {
+	if x != nil {
+		return x.CheckStore
+	}
+	return 0
 }
 
 type ServiceNote struct {
@@ -2766,10 +2775,13 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\tOwedBound\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12C\n" +
-	"\tunchecked\x18\x03 \x01(\v2%.rootfence.internal.v1.UncheckedEventR\tunchecked\"=\n" +
+	"\tunchecked\x18\x03 \x01(\v2%.rootfence.internal.v1.UncheckedEventR\tunchecked\"^\n" +
 	"\vExamination\x12\x14\n" +
 	"\x05peers\x18\x01 \x03(\x04R\x05peers\x12\x18\n" +
-	"\aunheard\x18\x02 \x03(\x04R\aunheard\"`\n" +
+	"\aunheard\x18\x02 \x03(\x04R\aunheard\x12\x1f\n" +
+	"\vcheck_store\x18\n" +
+	" \x01(\rR\n" +
+	"checkStore\"`\n" +
 	"\vServiceNote\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\fR\x04text\x12#\n" +

@@ -14,5 +14,5 @@ It may take the rest of the reserve. Refusing there, as was proposed, would have
 
 **Tests.** `TestASnapshotWaitsForRoom` and `TestANodeTakesFewSnapshotsAtOnceAndOneBesideAnOldStore`.
 
-**Not covered.** A node still needs room for its largest store twice, and nothing warns of that beforehand. It does not delete its old store by itself, since that is a copy of committed data.
+**Not covered.** A node still needs room for its largest store twice, and `status` names one that has not (`TestStatusNamesANodeThatCouldNotTakeASnapshot`). It does not delete its old store by itself, since that is a copy of committed data.
 A leader of release 0.4.0 makes no offer, so its snapshots do not wait their turn.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A sink with a smaller disk is added to a healthy cluster, and nothing else is done. Effects must go on.
 The disk is a tmpfs in a mount namespace of that node's own (needs the right to make one). --control makes it larger."""
 
