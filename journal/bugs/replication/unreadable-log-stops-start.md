@@ -22,10 +22,14 @@ Until then the node tries the file every 5 s, and exits when it can be read, so 
 An unreadable `control.state` counts as corrupt, and is fetched again.
 
 **A third loss.** Without the wait for a leader, a tester lost 10 of 11 confirmed rows: one member lagged, one came back on an old disk, and the answers of those two covered a passing error.
-Members that have restarted need this one's answer, so they now wait as if it were down. The cost: after a restart of a whole group, a lasting bad sector on one member needs an empty directory, or after a crash a vouch. `status` [names the node](damaged-disk-not-in-status.md).
+Members that have restarted need this one's answer, so they now wait as if it were down. The cost: after a crash of a whole group, a lasting bad sector on one member needs an empty directory or a vouch. `status` [names the node](damaged-disk-not-in-status.md).
 I first asked the node's routes who leads, but they are empty until somebody makes a call. `TestAnUnreadSegmentIsNotCoveredByMembersThatHaveRestarted` fails without the rule.
 The next tester lost the same rows through a leader that was heard before it restarted. So a peer's restart now forgets that a leader was heard (`TestALeaderThatHasRestartedSinceCoversNoUnreadSegment`).
 
 **Tests.** `TestANodeGetsAnUnreadableSegmentFromItsPeers`, `TestAPassingErrorOfReadingLosesNothing`, which plays both of the losses above, and `TestAnUnreadableSegmentIsReportedAndLosesNothing`.
 
-test/cases/disks/bad-sector-stops-restarted-group.py shows what is left.
+**After a clean stop** the node does know how far its log went, since it marks `last-batch` as final. A member that has as much then covers the segment.
+The tests are test/cases/disks/bad-sector-stops-restarted-group.py and `TestAfterACleanStopAnUnreadSegmentIsCoveredOnlyByAllThatItHad`.
+
+**Open after a crash:** test/cases/disks/bad-sector-stops-crashed-group.py. If the unread log is the longest, the wait is needed: its last entry may have been confirmed with a member that is now on an old disk, and the answers would be the same.
+Otherwise the synced `last-batch` could be trusted too. That was not done, since a disk that fails in a loss of power may have dropped that write, as in `TestADeposedLeaderCoversNoUnreadSegment`.

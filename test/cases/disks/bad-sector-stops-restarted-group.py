@@ -1,4 +1,4 @@
-# mark: sometimes
+# mark: fixed
 """A whole group stops cleanly and starts again. One member's log gives EIO (by strace), and the other two are sound.
 They must serve. --control leaves the bad sector out."""
 
