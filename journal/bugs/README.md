@@ -8,32 +8,25 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [Under createAgent's version v1, parallel sub-agents change carriers at a resumption](adapters/agent-v1-swaps-its-subgraphs-keys.md) | open |
-| [An approved AI SDK run ends with REVOKED under a live root](adapters/approvals-check-meets-sealed-agent.md) | open |
 | [A Celery chord is refused](adapters/chord-is-refused.md) | open |
-| [An edit that takes one write away makes the next one again](adapters/edit-that-drops-a-write-doubles-the-next.md) | open |
-| [One invalid tool call makes an AI SDK run's approved calls fail with KEY_REUSED](adapters/invalid-call-shifts-approvals-keys.md) | open |
-| [A retried node's agent orders twice if its input is a HumanMessage](adapters/message-object-doubles-retried-agents-write.md) | open |
-| [A stopped agent in a named delegate gets a new carrier when its node is retried](adapters/named-delegate-does-not-keep-agent-stopped.md) | open |
-| [Subgraphs in parallel named delegates repeat their writes at a retry or a resumption](adapters/parallel-delegates-double-subgraphs-writes.md) | open |
 | [A job's retry doubles a write when its agent's parallel calls come in another order](adapters/parallel-tools-double-write-in-retry.md) | open |
-| [After a retry, an approval resumes the failed attempt's subgraph](adapters/resumption-meets-failed-attempts-subgraph.md) | open |
 | [A failed write gets a new key if its delegate is tried again](adapters/retried-delegate-doubles-write.md) | open |
 | [A retry policy on an entrypoint repeats the writes of its finished tasks](adapters/retried-entrypoint-doubles-write.md) | open |
-| [A retry cannot get past a bad answer that its subgraph has saved](adapters/retried-subgraph-keeps-its-bad-answer.md) | open |
-| [A second Celery application makes a plain task look fenced, and its chain is lost](adapters/second-celery-app-breaks-chain.md) | open |
-| [A ToolNode's waiting tool repeats its write after the upgrade of the SDKs](adapters/toolnode-doubles-write-across-upgrade.md) | open |
-| [With a trimmed history, the AI SDK's second approved call fails with KEY_REUSED](adapters/trimmed-history-breaks-approval-policy.md) | open |
-| [After an edit of the state, a node's corrected write got KEY_REUSED](adapters/corrected-state-cannot-write.md) | fixed in part |
+| [A stopped agent with a checkpointer of its own got a new carrier in a retry](adapters/agent-with-memory-escapes-stop.md) | fixed in part |
 | [Jobs that BullMQ dropped as duplicates filled their root](adapters/dropped-duplicates-fill-root.md) | fixed in part |
+| [After an edit of the state, a node's corrected job got KEY_REUSED](adapters/edited-nodes-job-cannot-write.md) | fixed in part |
 | [A retried job repeated the effects of its agent or graph](adapters/retried-job-repeats-agent.md) | fixed in part |
+| [A retry cannot get past a bad answer that its subgraph has saved](adapters/retried-subgraph-keeps-its-bad-answer.md) | fixed in part |
 | [A retried job failed for good because its finished agent was sealed](adapters/retry-meets-sealed-agent.md) | fixed in part |
 | [A retry that leaves out or reorders writes skips one, doubles one, or fails](adapters/retry-shifts-keys.md) | fixed in part |
 | [A suspension failed a BullMQ job whose worker had maxStartedAttempts](adapters/suspension-uses-up-started-attempts.md) | fixed in part |
+| [A ToolNode's waiting tool repeats its write after the upgrade of the SDKs](adapters/toolnode-doubles-write-across-upgrade.md) | fixed in part |
 | [Two jobs with different ids could get one carrier](adapters/two-job-ids-share-one-carrier.md) | fixed in part |
 | [An agent with only unprotected tools ran on after a revoke](adapters/agent-runs-on-after-revoke.md) | fixed |
+| [Under createAgent's version v1, parallel sub-agents change carriers at a resumption](adapters/agent-v1-swaps-its-subgraphs-keys.md) | fixed |
 | [In a job's retry, an agent's job got the carrier of a job with another id](adapters/agents-job-takes-other-jobs-carrier.md) | fixed |
 | [A write in needsApproval went out again when the approval came](adapters/approval-hook-writes-twice.md) | fixed |
+| [An approved AI SDK run ends with REVOKED under a live root](adapters/approvals-check-meets-sealed-agent.md) | fixed |
 | [A middleware that recorded each attempt made a successful retry fail](adapters/audit-middleware-fails-retried-tool.md) | fixed |
 | [A TypeScript write whose answer broke off got a new key](adapters/broken-answer-doubles-write.md) | fixed |
 | [A LangChain callback handler wrote with another root's token](adapters/callback-handler-takes-other-roots-token.md) | fixed |
@@ -42,8 +35,10 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A task that a Celery hook sent shared its carrier with the chain's next task](adapters/celery-hooks-share-one-carrier.md) | fixed |
 | [A chain that a thread sent lost its fenced task](adapters/chain-from-thread-has-no-carrier.md) | fixed |
 | [A child's stop ended the run that had lent its token](adapters/childs-stop-ends-run-that-lent-its-token.md) | fixed |
+| [After an edit of the state, a node's corrected write got KEY_REUSED](adapters/corrected-state-cannot-write.md) | fixed |
 | [A live root's add hung while another root was suspended](adapters/debounced-add-waits-for-other-root.md) | fixed |
 | [In Python, an edit after an approval revives a stopped agent and repeats the node's writes](adapters/edit-after-approval-revives-stopped-agent.md) | fixed |
+| [An edit that takes one write away makes the next one again](adapters/edit-that-drops-a-write-doubles-the-next.md) | fixed |
 | [An edit of a thread's state repeated the waiting node's writes](adapters/edited-state-doubles-write.md) | fixed |
 | [A write whose 303 led to a 404 got a new key](adapters/failed-read-after-303-doubles-write.md) | fixed |
 | [A failed upload gave its key to another upload](adapters/failed-upload-gives-key-to-next.md) | fixed |
@@ -54,13 +49,17 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A guard settled a 4xx with Retry-After as refused for good](adapters/guard-makes-rate-limit-final.md) | fixed |
 | [A graph that middleware runs after a tool call gets the names of the one before it](adapters/hooks-second-graph-skips-write.md) | fixed |
 | [A run whose node waited for an approval was finished, and lost to a seal](adapters/interrupted-graph-is-finished-and-sealed.md) | fixed |
+| [One invalid tool call makes an AI SDK run's approved calls fail with KEY_REUSED](adapters/invalid-call-shifts-approvals-keys.md) | fixed |
 | [A BullMQ job whose id had been used before made no effect](adapters/job-id-used-again-is-skipped.md) | fixed |
 | [A guard dropped a settlement that got UNAUTHENTICATED](adapters/key-change-drops-settlement.md) | fixed |
 | [A Python write with key=None had no key](adapters/key-none-sends-write-without-key.md) | fixed |
 | [A lock file proved nothing about a killed process of Celery's pool](adapters/killed-pool-child-holds-revoke.md) | fixed |
+| [A retried node's agent orders twice if its input is a HumanMessage](adapters/message-object-doubles-retried-agents-write.md) | fixed |
+| [A stopped agent in a named delegate gets a new carrier when its node is retried](adapters/named-delegate-does-not-keep-agent-stopped.md) | fixed |
 | [One GET was sent about 80 times](adapters/one-read-is-sent-a-hundred-times.md) | fixed |
 | [A chain's later Celery task failed for good if the authority was away](adapters/outage-fails-chain-despite-retries.md) | fixed |
 | [An AI SDK agent's parallel tool calls with one id became one effect](adapters/parallel-calls-with-one-id-merge.md) | fixed |
+| [Subgraphs in parallel named delegates repeat their writes at a retry or a resumption](adapters/parallel-delegates-double-subgraphs-writes.md) | fixed |
 | [A run hung on a paused proxy, although it knew two healthy ones](adapters/paused-proxy-hangs-runs.md) | fixed |
 | [A Celery chain with a plain task between fenced ones stopped half way](adapters/plain-task-breaks-fenced-chain.md) | fixed |
 | [A model call that waited in LangChain's queue was sent with another root's token](adapters/queued-model-call-takes-other-roots-token.md) | fixed |
@@ -71,6 +70,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A refusal of the read after a 303 was reported as the write's](adapters/refused-read-after-303-denies-write.md) | fixed |
 | [A Request that was given as options turned a DELETE into a GET](adapters/request-as-options-turns-delete-into-get.md) | fixed |
 | [A job that resumed its thread skipped the write of a subgraph without checkpoints](adapters/resumed-job-skips-subgraphs-write.md) | fixed |
+| [After a retry, an approval resumes the failed attempt's subgraph](adapters/resumption-meets-failed-attempts-subgraph.md) | fixed |
+| [A retried agent's parallel writes timed out while they waited for each other](adapters/retried-agents-writes-wait-in-turn.md) | fixed |
 | [A retried run finished the carrier of its queued job](adapters/retried-debounce-finishes-queued-job.md) | fixed |
 | [A retried node's subgraph returned the answer that the node had refused](adapters/retried-node-gets-subgraphs-old-answer.md) | fixed |
 | [A subgraph's retry repeated the writes of its finished nodes](adapters/retried-subgraph-doubles-write.md) | fixed |
@@ -83,8 +84,10 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A fenced SandboxAgent's second turn failed as INVALID](adapters/sandbox-agents-second-turn-fails.md) | fixed |
 | [The SDKs said that an overruled suspension went on](adapters/sdk-says-ended-suspension-goes-on.md) | fixed |
 | [Two resumptions in one turn of the model gave their guardrails the same keys](adapters/second-approval-reuses-guardrails-key.md) | fixed |
+| [A second Celery application makes a plain task look fenced, and its chain is lost](adapters/second-celery-app-breaks-chain.md) | fixed |
 | [A job's OpenAI agent with a session repeated its write in a retry](adapters/session-doubles-retried-agents-write.md) | fixed |
 | [A signal did not end an agent's wait for a suspension at its start](adapters/signal-does-not-end-suspended-wait.md) | fixed |
+| [A slow listener of an OpenAI agent's end got REVOKED under a live root](adapters/slow-listener-meets-sealed-agent.md) | fixed |
 | [A stopped agent's approved call ran under an earlier turn's carrier](adapters/stopped-agent-acts-after-approval.md) | fixed |
 | [A stopped agent got a new carrier when its ToolNode was retried](adapters/stopped-agent-swaps-carrier-in-toolnode.md) | fixed |
 | [A stopped agent's hand-off hook wrote under the next agent's carrier](adapters/stopped-agents-handoff-hook-acts.md) | fixed |
@@ -96,9 +99,11 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [After a suspension, a job's parallel writes went one at a time and timed out](adapters/suspension-makes-parallel-writes-time-out.md) | fixed |
 | [A suspension made a Celery task lose what it had taken from its arguments](adapters/suspension-resends-changed-arguments.md) | fixed |
 | [A node's third attempt starts its failed agent anew](adapters/third-attempt-forgets-failed-subgraph.md) | fixed |
+| [In the thread 0, a retried node's subgraph repeated its write](adapters/thread-zero-doubles-subgraphs-write.md) | fixed |
 | [A Python write that asyncio had timed out got a new key](adapters/timed-out-async-write-doubles.md) | fixed |
 | [A graph with a ToolNode skipped a write after each resumption](adapters/toolnode-resume-skips-write.md) | fixed |
 | [The subgraphs of parallel tool calls swapped their keys in a retry](adapters/toolnodes-subgraphs-swap-keys.md) | fixed |
+| [With a trimmed history, the AI SDK's second approved call fails with KEY_REUSED](adapters/trimmed-history-breaks-approval-policy.md) | fixed |
 | [An AI SDK agent that trimmed its history skipped its later writes](adapters/trimmed-history-skips-writes.md) | fixed |
 | [A BullMQ job lost its carrier when its producer updated it](adapters/updated-job-loses-its-carrier.md) | fixed |
 
@@ -108,11 +113,10 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 |---|---|
 | [An idle group repairs a loss in the store only once every group answers](archive/idle-group-waits-to-repair.md) | open |
 | [A root acts after the wait for the archive, although its revoke came during the wait](archive/no-revoke-while-store-is-down.md) | open |
-| [After one accepted loss, a pack that is away for a moment makes an incident NOT_FOUND, and `audit` exit 0](archive/old-loss-makes-incident-not-found.md) | open |
-| [While the store fails, a repeated stop names a later root's revoke](archive/repeated-stop-names-later-roots-revoke.md) | open |
 | [With the store down, a stop with an abandoned permit stayed pending and named no wait](archive/abandoned-stop-stays-pending.md) | fixed in part |
 | [An acknowledged stop was answered as forced once its root was archived or restored](archive/acknowledged-stop-turns-forced.md) | fixed in part |
 | [A member that stayed up, and lagged, let two rolled-back members skip the check](archive/lagging-member-clears-rollback.md) | fixed in part |
+| [After one accepted loss, a pack that is away for a moment makes an incident NOT_FOUND, and `audit` exit 0](archive/old-loss-makes-incident-not-found.md) | fixed in part |
 | [A restore lacked amendments from before the time that it called known](archive/restore-lacks-known-amendment.md) | fixed in part |
 | [After a restore, an `unknown` row cannot be amended](archive/restored-unknown-cannot-be-amended.md) | assumed |
 | [A rollback of every replica that no archive has seen](archive/rollback-without-a-witness.md) | assumed |
@@ -169,6 +173,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Receipt ids began again at 1 after a restore](archive/receipt-ids-repeat.md) | fixed |
 | [A rehearsed cluster claimed the archive of its silent original](archive/rehearsal-claims-silent-original.md) | fixed |
 | [A leaked key that was removed from the trust file was believed again](archive/removed-key-comes-back.md) | fixed |
+| [While the store fails, a repeated stop names a later root's revoke](archive/repeated-stop-names-later-roots-revoke.md) | fixed |
 | [A restart put the note of a move into a backup at the archive's old place](archive/restart-notes-backup-at-old-place.md) | fixed |
 | [After a restore, a stop was acknowledged while a child's call could still land](archive/restore-acknowledges-stop-with-childs-open-call.md) | fixed |
 | [A restore said that a whole ledger lacked rows](archive/restore-calls-whole-ledger-missing.md) | fixed |
@@ -211,27 +216,22 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [After an upgrade, a descendant is rebound to a root where its ancestor is stopped](authority/descendant-is-rebound-into-upgraded-stop.md) | open |
 | [A rebound carrier's step was refused as soon as its new root was full](authority/full-new-root-refuses-step.md) | open |
 | [No certificate just after an acknowledgement](authority/no-certificate-after-acknowledgement.md) | open |
-| [A seal's certificate places a carrier on a person's word, and names no person](authority/seal-names-no-person.md) | open |
-| [A stop under a finished run was in no incident](authority/stop-under-ended-root-is-in-no-bundle.md) | open |
-| [After an upgrade, a stop spares a grandchild from the carrier's second root](authority/upgraded-stop-spares-line-of-second-root.md) | open |
 | [After a rebind back to the birth root, children were still born under the other root](authority/rebind-back-changes-nothing.md) | fixed in part |
 | [An identity's repeated CreateRoot is refused](authority/repeated-create-by-identity-is-refused.md) | fixed in part |
+| [A seal's certificate places a carrier on a person's word, and names no person](authority/seal-names-no-person.md) | fixed in part |
 | [A revoke ended a step whose parent lived on, although the new root was empty](authority/step-ends-before-parent.md) | fixed in part |
-| [An authority that was low on disk refused every stop](authority/stop-is-refused-in-an-incident.md) | fixed in part |
-| [A stop kept its finished root out of a later revoke's incident](authority/stop-keeps-root-out-of-later-incident.md) | fixed in part |
-| [A stop's incident took in the other carriers of a finished run](authority/stops-incident-takes-strangers.md) | fixed in part |
-| [After the upgrade, a stop spared a grandchild that 0.6.0 had rebound](authority/upgraded-stop-spares-moved-grandchild.md) | fixed in part |
 | [`GetActivity` showed a job as idle if it was sealed during the call](authority/activity-shows-sealed-job-idle.md) | fixed |
 | [An amended effect was offered for amending again](authority/amend-lists-amended.md) | fixed |
 | [An early amendment left lists stale](authority/amended-before-final.md) | fixed |
+| [A webhook did not hear of a seal's amendment](authority/amended-seal-is-never-announced.md) | fixed |
 | [An amendment gave no event](authority/amendment-gets-no-revision.md) | fixed |
 | [The audit log recorded the resume of a service that was not resumed](authority/audit-invents-a-services-resume.md) | fixed |
 | [A block revoked newer roots, and called them live](authority/block-calls-revoked-roots-live.md) | fixed |
 | [A label in the other Unicode form matched nothing](authority/block-unicode-form.md) | fixed |
 | [A bundle passed with data in a directory's entry](authority/bundle-hides-data-in-a-directory.md) | fixed |
+| [After an upgrade, a descendant is rebound to a root where its ancestor is stopped](authority/descendant-is-rebound-into-upgraded-stop.md) | fixed |
 | [A root was called stopped while its earlier epoch was forced, or hidden from a limited key](authority/earlier-epoch-called-stopped.md) | fixed |
 | [A request id that had matched nothing was forgotten](authority/empty-first-set-not-fixed.md) | fixed |
 | [An empty scope was no limit at all](authority/empty-scope.md) | fixed |
@@ -278,16 +278,22 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Slips at the command line exited 0](authority/slips-exit-0.md) | fixed |
 | [`--out` left a lost cluster's certificate as the proof of a pending epoch](authority/stale-final-beside-provisional.md) | fixed |
 | [A call about a healthy shard's root failed for another shard's fault](authority/stop-by-name-needs-other-shard.md) | fixed |
+| [An authority that was low on disk refused every stop](authority/stop-is-refused-in-an-incident.md) | fixed |
+| [A stop kept its finished root out of a later revoke's incident](authority/stop-keeps-root-out-of-later-incident.md) | fixed |
 | [A stop neither fenced nor named a descendant that was born under another root](authority/stop-misses-descendant-born-elsewhere.md) | fixed |
 | [The stop of a finished carrier waited for a sibling's permit, and was then forced](authority/stop-of-finished-carrier-takes-siblings-fate.md) | fixed |
 | [The preview of a sealed carrier's stop called its live root revoked](authority/stop-preview-calls-live-root-revoked.md) | fixed |
 | [A child acted after its parent's stop was acknowledged](authority/stop-spares-moved-child.md) | fixed |
+| [A stop under a finished run was in no incident](authority/stop-under-ended-root-is-in-no-bundle.md) | fixed |
 | [A stop's report hid a descendant if one of the carrier's roots was revoked](authority/stop-under-revoked-root-hides-descendant.md) | fixed |
 | [A stopped or sealed carrier was told that its live root is revoked](authority/stopped-carrier-is-told-its-root-is-revoked.md) | fixed |
 | [A stopped step held up the revoke of a root that it never had](authority/stopped-step-holds-new-roots-revoke.md) | fixed |
+| [A stop's incident took in the other carriers of a finished run](authority/stops-incident-takes-strangers.md) | fixed |
 | [A stream gave certificates after its trust was removed](authority/stream-outlives-removed-trust.md) | fixed |
 | [A very late copy of a Suspend acted again](authority/suspend-repeats-when-very-late.md) | fixed |
 | [A stop sent the operator to a tree that lacked the descendants](authority/tree-lacks-descendants-that-stop-refers-to.md) | fixed |
+| [After an upgrade, a stop spares a grandchild from the carrier's second root](authority/upgraded-stop-spares-line-of-second-root.md) | fixed |
+| [After the upgrade, a stop spared a grandchild that 0.6.0 had rebound](authority/upgraded-stop-spares-moved-grandchild.md) | fixed |
 | [A rebound workflow grew so large that no root could take it](authority/workflow-outgrows-every-rebind.md) | fixed |
 | [A workload ended the operator's suspension of its own root](authority/workload-ends-operators-suspension.md) | fixed |
 
@@ -312,25 +318,27 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [A gateway's handshake fails while the sinks are away](mcp/handshake-needs-cluster.md) | open |
-| [A late declaration lets a failed read's helper outlast the revoke](mcp/late-declaration-frees-reads-helper.md) | open |
 | [A stdio server's list of tools once did not come](mcp/mcp-listing-hung-once.md) | open |
-| [A helper that starts after a read's error outlasts the revoke](mcp/read-answered-with-error-starts-helper.md) | open |
-| [The gateway declined a rebound carrier's question](mcp/rebound-tasks-question-is-declined.md) | open |
-| [A seal cancelled a live root's task](mcp/seal-cancels-waiting-task.md) | open |
-| [A settled spare is taken to cover a later read](mcp/settled-spare-covers-later-read.md) | open |
-| [A process was evicted between two rounds of a call](mcp/eviction-between-rounds-uses-up-key.md) | fixed in part |
 | [A failed read's helper acted after the acknowledgement](mcp/failed-read-starts-helper.md) | fixed in part |
 | [A revoke locked a rebound carrier out of a stdio server](mcp/mcp-rebound-carrier-locked-out.md) | fixed in part |
 | [A task's id that was given out again showed a sibling's result](mcp/mcp-reused-id-gives-siblings-result.md) | fixed in part |
+| [A helper that starts after a read's error outlasts the revoke](mcp/read-answered-with-error-starts-helper.md) | fixed in part |
+| [The gateway declined a rebound carrier's question](mcp/rebound-tasks-question-is-declined.md) | fixed in part |
+| [A seal cancelled a live root's task](mcp/seal-cancels-waiting-task.md) | fixed in part |
+| [A seal ended a live sibling's server](mcp/seal-ends-live-siblings-server.md) | fixed in part |
+| [A server's thread went on after its carrier's stop](mcp/stop-leaves-servers-thread.md) | fixed in part |
 | [Helpers that the gateway did not wait for](mcp/mcp-unseen-helpers.md) | assumed |
 | [Unanswered tasks filled a live root](mcp/abandoned-tasks-fill-root.md) | fixed |
+| [A task's question held a suspension](mcp/asking-task-holds-suspension.md) | fixed |
 | [A confirmation made a tool pay after an acknowledged suspension](mcp/confirmation-passes-acknowledged-suspension.md) | fixed |
+| [A process was evicted between two rounds of a call](mcp/eviction-between-rounds-uses-up-key.md) | fixed |
 | [A finished rebound carrier held a revoke without end](mcp/finished-rebound-carrier-holds-revoke.md) | fixed |
 | [`--finished-within` ended a running MCP task whose announcement was lost](mcp/finished-within-ends-task-with-lost-answer.md) | fixed |
 | [A gateway that was given another tool server kept the service's declarations](mcp/gateway-upstream-keeps-declarations.md) | fixed |
+| [A gateway's handshake fails while the sinks are away](mcp/handshake-needs-cluster.md) | fixed |
 | [A service stayed held after `service set` had ended](mcp/hold-outlives-its-command.md) | fixed |
 | [`make independent-check` failed at the MCP gateway](mcp/independent-check-fails-at-the-gateway.md) | fixed |
+| [A late declaration lets a failed read's helper outlast the revoke](mcp/late-declaration-frees-reads-helper.md) | fixed |
 | [A tool that had acted was certified as refused](mcp/mcp-acted-but-refused.md) | fixed |
 | [After a short suspension, a carrier's quick MCP calls waited for its longest](mcp/mcp-brief-suspension-stalls-parallel-calls.md) | fixed |
 | [A clean stop of the gateway lost the outcomes of finished tasks](mcp/mcp-clean-stop-strands-finished-task.md) | fixed |
@@ -384,6 +392,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A read of a missing file held a revoke](mcp/missing-resource-holds-revoke.md) | fixed |
 | [An older call's deadline threw away a new call's confirmation](mcp/older-calls-deadline-discards-confirmation.md) | fixed |
 | [One call's end threw away another's confirmation](mcp/parallel-call-discards-confirmation.md) | fixed |
+| [A rebound carrier's task stayed with its first root](mcp/rebound-carriers-task-stays-with-dead-root.md) | fixed |
+| [A settled spare is taken to cover a later read](mcp/settled-spare-covers-later-read.md) | fixed |
 | [A stale view threw away a person's confirmation](mcp/stale-view-discards-confirmation.md) | fixed |
 | [A suspension threw away an agent's confirmation](mcp/suspension-discards-agents-confirmation.md) | fixed |
 | [A withheld task held the revoke until a person came](mcp/withheld-task-needs-person.md) | fixed |
@@ -392,22 +402,20 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [A live API key in a block's label reaches auditors and the archive](operating/blocks-label-shows-key.md) | open |
-| [A moved copy's `status` gives the original's URLs as its own nodes', and calls them up](operating/copys-status-shows-originals-urls.md) | open |
-| [A worker's live token in its permit's operation, holder or reference reaches auditors](operating/permits-texts-show-token.md) | open |
-| [A copy that no offline move has marked still passes for the original](operating/unmarked-copy-acts-on-original.md) | open |
 | [The console stopped the wrong agents, or said what was not so](operating/console-untruths.md) | fixed in part |
 | [A backup under test acknowledged the original's revoke](operating/copy-acknowledges-originals-revoke.md) | fixed in part |
 | [A node died, or froze, with the reader of its log](operating/log-reader-gone.md) | fixed in part |
 | [A refused `service add` used up the service's name](operating/refused-service-add-burns-name.md) | fixed in part |
 | [Replacing a running sink stranded its proxied calls](operating/replace-strands-proxied-calls.md) | fixed in part |
 | [A revoked API key started an epoch, and got its token](operating/revoked-key-gets-new-root.md) | fixed in part |
+| [A copy that no offline move has marked passed for the original](operating/unmarked-copy-acts-on-original.md) | fixed in part |
 | [The advice for a repeated `--claim` widened a trust](operating/advice-on-two-groups-widens-trust.md) | fixed |
 | [`permit amend --from DIR` amended the effects of carriers outside the incident](operating/amend-from-directory-takes-strangers.md) | fixed |
 | [`permit amend` ignored a second column of outcomes](operating/amend-ignores-second-outcome-column.md) | fixed |
 | [`permit amend` refused the row of a key that had been retried](operating/amend-refuses-row-of-retried-key.md) | fixed |
 | [One ledger row with fewer columns amended every unknown effect of its root](operating/amend-takes-rows-for-whole-root.md) | fixed |
 | [`status` and `safe-to-restart` took a node that answers for fit](operating/answering-is-not-fitness.md) | fixed |
+| [A live API key in a block's label reaches auditors and the archive](operating/blocks-label-shows-key.md) | fixed |
 | [A busy node was taken for stopped, and cut off from its calls](operating/busy-node-taken-for-stopped.md) | fixed |
 | [`revoke` said that a carrier stops only with its whole root](operating/carriers-id-is-told-to-revoke-root.md) | fixed |
 | [Four commands left something out](operating/commands-leave-things-unsaid.md) | fixed |
@@ -415,6 +423,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A marked copy at a stopped node's address acknowledged the original's revoke](operating/copy-at-down-nodes-address-takes-revoke.md) | fixed |
 | [A backup under test ended the original's suspension of a service](operating/copy-ends-originals-suspension.md) | fixed |
 | [Commands with a copy's cluster file acted on the original](operating/copys-commands-act-on-original.md) | fixed |
+| [A moved copy's `status` gave the original's URLs as its own nodes', and called them up](operating/copys-status-shows-originals-urls.md) | fixed |
 | [dev deleted the operator's new key](operating/dev-forgets-new-operator-key.md) | fixed |
 | [dev overwrote its only operator key](operating/dev-loses-operator-key.md) | fixed |
 | [A distrusted key came back into trust.json](operating/distrusted-key-returns-to-trust-file.md) | fixed |
@@ -448,6 +457,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Pages that disagreed with each other, or with the code](operating/pages-and-code-disagreed.md) | fixed |
 | [Pages of 0.6.0 contradicted each other or the code](operating/pages-contradicted-each-other.md) | fixed |
 | [A paused edge brought back a removed trust, a withdrawn declaration or observe mode](operating/paused-edge-undoes-later-change.md) | fixed |
+| [A worker's live token in its permit's operation, holder or reference reaches auditors](operating/permits-texts-show-token.md) | fixed |
 | [A name such as `db1.e30.example.com` was taken for a token](operating/plain-name-is-taken-for-token.md) | fixed |
 | [Prune could delete a row whose permit was open](operating/prune-trusts-one-nodes-map.md) | fixed |
 | [The README's go get did not give a program that builds](operating/readme-go-get.md) | fixed |
@@ -579,8 +589,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 |---|---|
 | [Two siblings that mean two equal effects get one](proxy/equal-calls-of-siblings-are-one.md) | open |
 | [A plain 201 with a `Location` holds its revoke](proxy/location-of-no-job-holds-revoke.md) | open |
-| [An edge that started while its predecessor drained never had its lock](proxy/quick-restart-leaves-edge-no-lock.md) | open |
 | [Two siblings get one payment, and the certificate counts two](proxy/siblings-share-one-payment.md) | open |
+| [A sink without a replica refuses a newly added shared service](proxy/spare-sink-refuses-added-service.md) | open |
 | [A sibling's repeat of a redirected request pays again after an upgrade from 0.5.0](proxy/upgrade-changes-redirected-upstream-key.md) | open |
 | [An attempt that a node of 0.4.0 left open holds its revoke after the upgrade](proxy/upgraded-follower-never-voids.md) | open |
 | [`service set --job-never` panicked an authority of 0.4.0, which could not restart](proxy/job-never-crashes-old-authority.md) | fixed in part |
@@ -589,7 +599,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A request without a token was sent after observe mode had ended](proxy/request-outwaits-observe-mode.md) | fixed in part |
 | [A retry after a followed 307 got `KEY_REUSED`](proxy/retry-after-307-gets-422.md) | fixed in part |
 | [A retry after a 307 that led to a job never got its answer](proxy/retry-after-307-to-a-job-never-replays.md) | fixed in part |
-| [An upload without a token landed after a suspension](proxy/unfenced-upload-outlasts-suspension.md) | fixed in part |
+| [A request without a token landed after its service's suspension had succeeded](proxy/unfenced-call-outlasts-suspension.md) | fixed in part |
 | [Allowing a tenant's header made two tenants' payments one](proxy/allowed-tenant-header-merges-payments.md) | fixed |
 | [A second boundary took an override past the check](proxy/boundary-decoy-passes-override.md) | fixed |
 | [A retry through a 307 with brackets got 422 from Python's clients](proxy/bracket-in-hop-gets-422.md) | fixed |
@@ -645,11 +655,13 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A request with one more header got another request's receipt](proxy/other-header-gets-first-receipt.md) | fixed |
 | [A redirected request that never ran was told `committed`](proxy/other-request-told-committed.md) | fixed |
 | [A decoy in Content-Type took an override past the check](proxy/override-passes-the-check.md) | fixed |
+| [Giving a service its own edge stranded the calls at a shared one](proxy/own-edge-strands-shared-calls.md) | fixed |
 | [A plain resource with an id such as an address held its revoke](proxy/plain-id-holds-revoke.md) | fixed |
 | [With a job path, plain writes lost their replays](proxy/plain-write-loses-replay.md) | fixed |
 | [After an upgrade or a key's rotation, a poll held the revoke](proxy/poll-after-upgrade-holds-revoke.md) | fixed |
 | [A 404 ended a job that was still running](proxy/presumed-job-ends-on-404.md) | fixed |
 | [A proxy on a node with no replica of its service answered 503 for good](proxy/proxy-with-no-replica-never-serves.md) | fixed |
+| [An edge that started while its predecessor drained never had its lock](proxy/quick-restart-leaves-edge-no-lock.md) | fixed |
 | [A job that had already failed in its first answer was certified as committed](proxy/quickly-failed-job-is-certified-committed.md) | fixed |
 | [A stream that sent nothing held a revoke](proxy/quiet-subscription-holds-revoke.md) | fixed |
 | [A range came with the whole object's checksum](proxy/range-keeps-whole-checksum.md) | fixed |
@@ -678,6 +690,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [One stream of events held a suspension for good](proxy/subscription-holds-suspension.md) | fixed |
 | [A suspension made a slow read's key answer 424 for good](proxy/suspension-loses-reads-answer.md) | fixed |
 | [A trailing slash widened a scope](proxy/trailing-slash-widens-scope.md) | fixed |
+| [An upload without a token landed after a suspension](proxy/unfenced-upload-outlasts-suspension.md) | fixed |
 | [An answer whose charset is in no registry was withheld](proxy/unknown-charset-loses-answer.md) | fixed |
 | [An answer that the proxy had not kept hid its job](proxy/unread-answer-hides-job.md) | fixed |
 | [Upgrading all of a service's nodes at once strands a proxy's calls](proxy/upgrade-at-once-strands-call.md) | fixed |
@@ -696,8 +709,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 |---|---|
 | [With one node gone and a second disk lost, no command brings the group back](replication/lost-node-and-lost-disk-have-no-way-out.md) | open |
 | [One member that is low on disk stops its groups' effects](replication/one-low-disk-stops-effects.md) | open |
-| [At cluster version 6, one moved directory stops a group that has two originals](replication/one-moved-disk-stops-group-in-upgrade.md) | open |
 | [A member on a backup overwrote the newest disks, or spliced its history onto theirs](replication/backup-overwrites-newest-disks.md) | fixed in part |
+| [A write that waited for a processor passed for a slow disk](replication/busy-writer-passes-for-slow-disk.md) | fixed in part |
 | [Snapshots filled a disk that was over half full, at every start](replication/catch-up-fills-disk.md) | fixed in part |
 | [A cleanly restarted member waits for a move's target](replication/clean-stop-during-move-waits.md) | fixed in part |
 | [Logs that had lost their end passed for whole](replication/emptied-logs-forget.md) | fixed in part |
@@ -741,12 +754,14 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Another cluster's disk still passed by term and index alone](replication/foreign-disk-passes-by-position.md) | fixed |
 | [A killed process did not rejoin if it had once been a deposed leader](replication/former-leader-does-not-rejoin.md) | fixed |
 | [A small memory limit left no room for one large request](replication/large-payload-under-memory-limit.md) | fixed |
+| [Members that could not serve were made leaders, or stayed leaders](replication/leaders-that-cannot-serve.md) | fixed |
 | [A restart did not wait for a voter that was being moved away](replication/leaving-voter-is-not-awaited.md) | fixed |
 | [A node stayed low on memory after the memory was free](replication/low-memory-outlasts-its-cause.md) | fixed |
 | [A move by hand was forgotten](replication/move-by-hand-is-forgotten.md) | fixed |
 | [An old disk spoke for a log that had lost its end](replication/old-disk-covers-short-log.md) | fixed |
 | [A member that stayed on its backup overwrote the newest disks](replication/old-leader-overwrites-newest-disks.md) | fixed |
 | [One broken link stopped live roots](replication/one-broken-link.md) | fixed |
+| [At cluster version 6, one moved directory stopped a group that had two originals](replication/one-moved-disk-stops-group-in-upgrade.md) | fixed |
 | [One root's open permits stopped all other roots on a small disk](replication/one-root-hoards-the-reserve.md) | fixed |
 | [A node of the authority panicked on a sink's disk](replication/other-nodes-disk-panics.md) | fixed |
 | [After a swap of volumes was undone, the authority refused its own disk](replication/own-disk-refused-after-swap.md) | fixed |
@@ -760,11 +775,13 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The results of open permits filled a disk that was at its reserve](replication/results-overrun-the-reserve.md) | fixed |
 | [The scrubber listed a store's files while Pebble took the list apart](replication/scrub-races-a-flush.md) | fixed |
 | [A shard forgot a revoke after a loss of power during a move](replication/shard-forgets-revoke-during-move.md) | fixed |
+| [A new node got more than its disk could hold](replication/share-fills-small-disk.md) | fixed |
 | [Any node could read the whole audit log](replication/sink-reads-the-audit-log.md) | fixed |
 | [On slow disks, a clean stop still ended calls as unknown](replication/slow-commit-outlasts-handover.md) | fixed |
 | [A sink with no replica refused its own disk after a swap was undone](replication/spare-refuses-own-disk-after-swap.md) | fixed |
 | [An old disk joined on a stale keepsake](replication/stale-keepsake-lets-old-disk-join.md) | fixed |
 | [Swapped nodes passed for a repeat if the first had once been a member](replication/swapped-move-from-former-member.md) | fixed |
+| [The scrubber stopped a group whose three stores had decayed](replication/three-decays-stop-group.md) | fixed |
 | [A bad sector on one member and an empty disk on another stop the group](replication/unread-segment-and-empty-disk-wait.md) | fixed |
 | [A node deleted a segment that it could not read, before it had the entries again](replication/unread-segment-deleted-before-catching-up.md) | fixed |
 | [An old disk lowered the floor of an unread segment](replication/unread-segment-floor-falls.md) | fixed |
@@ -802,7 +819,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [In observe mode, a service without a secret loses its answers while most sinks are away](secrets/outage-withholds-unfenced-answers.md) | open |
-| [A key in a person's note reached auditors](secrets/note-shows-key-and-token.md) | fixed in part |
 | [Reasons that an earlier release stored still showed their secrets](secrets/old-reasons-show-secrets.md) | fixed in part |
 | [A resolver's question and a gateway's handshake skipped the record of secrets](secrets/resolver-and-handshake-skip-the-record.md) | fixed in part |
 | [With two services before one API, an agent read the other's OAuth token](secrets/sibling-service-shows-oauth-token.md) | fixed in part |
@@ -828,6 +844,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Marking a header as secret stranded every open job](secrets/marking-a-secret-strands-jobs.md) | fixed |
 | [Data that was no secret was overwritten](secrets/masking-overwrites-data.md) | fixed |
 | [A job was polled with an expired token once the OAuth scope or client had changed](secrets/new-oauth-client-strands-job.md) | fixed |
+| [A key in a person's note reached auditors](secrets/note-shows-key-and-token.md) | fixed |
 | [With two OAuth proxies, no sink that was upgraded first became ready](secrets/oauth-upgrade-has-no-ready-first-node.md) | fixed |
 | [In observe mode an agent could read the proxy's credential](secrets/observe-shows-credential.md) | fixed |
 | [An edge of release 0.6.0 refused every agent once the nodes were upgraded](secrets/old-edge-refuses-after-version-rises.md) | fixed |
