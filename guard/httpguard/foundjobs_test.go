@@ -83,6 +83,9 @@ func TestAFindingEndsAPermitOnlyIfNoJobCanRun(t *testing.T) {
 			{where: byHeader, finding: denied, ref: externalref.Job + "/jobs/running", change: withdraw},
 			{finding: `{"outcome": "committed", "status": 202}`},
 			{finding: bare, ref: startedRef},
+			{finding: `{"outcome": "failed"}`, ref: startedRef},
+			{where: byField, finding: `{"outcome": "failed"}`, ref: externalref.UnfollowedJob},
+			{where: byField, finding: `{"outcome": "refused", "noJob": true}`, ref: externalref.UnfollowedJob},
 		},
 		ident.Committed: {
 			{finding: bare},

@@ -236,14 +236,15 @@ func (l *liveRules) decide(
 	if r.resolver == nil || scope == jobScope || attempt.VoidScope == "" {
 		return guard.Resolution{Outcome: ident.Open}, nil
 	}
-	keepsAnswer := scope == keylessScope || strings.HasPrefix(attempt.ExternalRef, startedRef)
+	wasAccepted := strings.HasPrefix(attempt.ExternalRef, startedRef)
+	keepsAnswer := scope == keylessScope || wasAccepted
 	found, err := r.resolver.ask(ctx, attempt, to.tenant.Clone())
 	if err != nil {
 		return guard.Resolution{}, err
 	}
 	resolution := r.resolver.resolution(found, attempt, to, !keepsAnswer)
 	didNothing := slices.Contains([]ident.Outcome{ident.Failed, ident.Refused, ident.NotProcessed}, resolution.Outcome)
-	if answered != ident.Open && didNothing {
+	if wasAccepted && didNothing {
 		return guard.Resolution{}, errDenied
 	}
 	if resolution.Outcome != ident.Failed && resolution.Outcome != ident.Open {
