@@ -27,7 +27,7 @@ const mapInterval = 100 * time.Millisecond
 // sinkNode is a node that may offer proxies. It needs the lock.
 type sinkNode struct {
 	stop context.CancelFunc
-	// offers is by service. While the node is silent, they count only if no other node has a usable one.
+	// offers is by service. While the node is silent, they count only in a tie, or if no other is usable.
 	offers map[string]*pb.ServiceSettings
 	// heardAt is zero if the last call to the node failed.
 	heardAt time.Time
@@ -170,9 +170,9 @@ func (p *Proxies) adoptOffers() {
 	for service, all := range offers {
 		// A node's credential file may be in its own directory, which only its own machine has.
 		all = avoiding(all, lacksFile)
-		// A node that is down may have missed an edit of its configuration.
-		all = avoiding(all, func(offer *pb.ServiceSettings) bool { return silent[offer] })
-		all = commonest(all)
+		// A node that is down may have missed an edit of its configuration, so its offer only breaks a tie.
+		heard := avoiding(all, func(offer *pb.ServiceSettings) bool { return silent[offer] })
+		all = commonest(commonest(heard, heard), all)
 		old := p.find(service)
 		isInForce := func(offer *pb.ServiceSettings) bool { return proto.Equal(offer, old.offer) }
 		if len(all) == 0 {
@@ -192,11 +192,11 @@ func avoiding(offers []*pb.ServiceSettings, isWorse func(*pb.ServiceSettings) bo
 	return offers
 }
 
-// commonest leaves out each offer that fewer nodes make than another.
-func commonest(offers []*pb.ServiceSettings) []*pb.ServiceSettings {
+// commonest leaves out each offer that has fewer of the votes than another.
+func commonest(offers, votes []*pb.ServiceSettings) []*pb.ServiceSettings {
 	counts, most := map[*pb.ServiceSettings]int{}, 0
 	for _, offer := range offers {
-		for _, other := range offers {
+		for _, other := range votes {
 			if proto.Equal(offer, other) {
 				counts[offer]++
 			}
