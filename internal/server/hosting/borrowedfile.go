@@ -3,20 +3,24 @@ package hosting
 import (
 	"cmp"
 	"fmt"
+	"net/url"
 	"os"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/control"
 )
 
-// checkBorrowedFile lets a service begin to use another's credential file only for hosts that the other could name.
+// checkBorrowedFile lets a service take another's credential file only to hosts that the other could name.
 func (s *Set) checkBorrowedFile(h *Hosted, next *apiv1.ProxySettings) error {
 	own, file, state := h.upstream.service, next.GetCredentialFile(), s.Cluster.State()
 	if file == "" || state == nil {
 		return nil
 	}
 	fileSetFor := func(name string) string { return control.FindSettings(state, name).GetCredentialFile() }
-	if file == own.CredentialFile || file == fileSetFor(own.Name) {
+	present := control.FindSettings(state, own.Name)
+	stays := isSameHost(cmp.Or(next.Upstream, own.Upstream), cmp.Or(present.GetUpstream(), own.Upstream)) &&
+		isSameHost(cmp.Or(next.Resolver, own.Resolver), cmp.Or(present.GetResolver(), own.Resolver))
+	if file == own.CredentialFile || file == present.GetCredentialFile() && stays {
 		return nil
 	}
 	for name, other := range s.All() {
@@ -34,6 +38,12 @@ func (s *Set) checkBorrowedFile(h *Hosted, next *apiv1.ProxySettings) error {
 		}
 	}
 	return nil
+}
+
+func isSameHost(a, b string) bool {
+	first, firstErr := url.Parse(a)
+	second, secondErr := url.Parse(b)
+	return firstErr == nil && secondErr == nil && first.Hostname() == second.Hostname()
 }
 
 func isSameFile(a, b string) bool {
