@@ -12,6 +12,8 @@ type timeLimit struct {
 	// pause is how long an answer may send nothing.
 	pause, grace time.Duration
 	timer        *time.Timer
+	// stopMinding is set by mindAgent, and belongs to the goroutine that reads the answer.
+	stopMinding func() bool
 
 	mu sync.Mutex
 	// silentUntil is when the upstream must next have sent something. cutOff is zero while the answer is wanted.
@@ -48,7 +50,17 @@ func (l *timeLimit) watch(agent context.Context, fenced func() context.Context) 
 		if close(stopping); !slow.Stop() {
 			<-stopped
 		}
+		if l.stopMinding != nil {
+			l.stopMinding()
+		}
 		l.timer.Stop()
+	}
+}
+
+// mindAgent has the grace begin when the agent goes, even if watch was told not to mind that.
+func (l *timeLimit) mindAgent(agent context.Context) {
+	if l.stopMinding == nil {
+		l.stopMinding = context.AfterFunc(agent, l.beginGrace)
 	}
 }
 
