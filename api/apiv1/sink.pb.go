@@ -981,8 +981,8 @@ type AccessTokens struct {
 	// One that it is about to send, which is recorded for life_ms.
 	Next   []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	LifeMs int64  `protobuf:"varint,3,opt,name=life_ms,json=lifeMs,proto3" json:"life_ms,omitempty"`
-	// A fingerprint of the OAuth client that the caller uses, or that next was issued to, and of its API.
-	Client        []byte `protobuf:"bytes,4,opt,name=client,proto3" json:"client,omitempty"`
+	// How other services' proxies can find next.
+	Trace         *TokenTrace `protobuf:"bytes,5,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1038,9 +1038,125 @@ func (x *AccessTokens) GetLifeMs() int64 {
 	return 0
 }
 
-func (x *AccessTokens) GetClient() []byte {
+func (x *AccessTokens) GetTrace() *TokenTrace {
 	if x != nil {
-		return x.Client
+		return x.Trace
+	}
+	return nil
+}
+
+// Lets a proxy that has only the fingerprint of an OAuth token find that token in a text.
+type TokenTrace struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Length uint32                 `protobuf:"varint,1,opt,name=length,proto3" json:"length,omitempty"`
+	// A hash, of 16 bits, of the token's last 8 bytes.
+	Ending uint32 `protobuf:"varint,2,opt,name=ending,proto3" json:"ending,omitempty"`
+	// Each of its bytes that is no letter or digit, once and sorted.
+	Marks         []byte `protobuf:"bytes,3,opt,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenTrace) Reset() {
+	*x = TokenTrace{}
+	mi := &file_rootfence_v1_sink_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenTrace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenTrace) ProtoMessage() {}
+
+func (x *TokenTrace) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_sink_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenTrace.ProtoReflect.Descriptor instead.
+func (*TokenTrace) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *TokenTrace) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *TokenTrace) GetEnding() uint32 {
+	if x != nil {
+		return x.Ending
+	}
+	return 0
+}
+
+func (x *TokenTrace) GetMarks() []byte {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+// A valid OAuth token of another service.
+type SiblingToken struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprint   []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Trace         *TokenTrace            `protobuf:"bytes,2,opt,name=trace,proto3" json:"trace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiblingToken) Reset() {
+	*x = SiblingToken{}
+	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiblingToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiblingToken) ProtoMessage() {}
+
+func (x *SiblingToken) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiblingToken.ProtoReflect.Descriptor instead.
+func (*SiblingToken) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SiblingToken) GetFingerprint() []byte {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *SiblingToken) GetTrace() *TokenTrace {
+	if x != nil {
+		return x.Trace
 	}
 	return nil
 }
@@ -1061,17 +1177,19 @@ type NoteSecretsResponse struct {
 	HasAccessTokens bool `protobuf:"varint,6,opt,name=has_access_tokens,json=hasAccessTokens,proto3" json:"has_access_tokens,omitempty"`
 	// Those in use were not recorded, since the record has no room until EndSecrets.
 	Full bool `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`
-	// The next two answer access_tokens. This says that no other service has recorded an OAuth token.
+	// The next three answer access_tokens. This says that no other service has recorded an OAuth token.
 	AloneWithTokens bool `protobuf:"varint,8,opt,name=alone_with_tokens,json=aloneWithTokens,proto3" json:"alone_with_tokens,omitempty"`
-	// The fingerprints of other services' valid tokens that may be of the same client.
-	SiblingTokens [][]byte `protobuf:"bytes,9,rep,name=sibling_tokens,json=siblingTokens,proto3" json:"sibling_tokens,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Other services' valid tokens that have a trace.
+	SiblingTokens []*SiblingToken `protobuf:"bytes,10,rep,name=sibling_tokens,json=siblingTokens,proto3" json:"sibling_tokens,omitempty"`
+	// No other service has a valid token without a trace.
+	SiblingsAreTraced bool `protobuf:"varint,11,opt,name=siblings_are_traced,json=siblingsAreTraced,proto3" json:"siblings_are_traced,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NoteSecretsResponse) Reset() {
 	*x = NoteSecretsResponse{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[14]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1201,7 @@ func (x *NoteSecretsResponse) String() string {
 func (*NoteSecretsResponse) ProtoMessage() {}
 
 func (x *NoteSecretsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[14]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1214,7 @@ func (x *NoteSecretsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteSecretsResponse.ProtoReflect.Descriptor instead.
 func (*NoteSecretsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{14}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NoteSecretsResponse) GetSalt() []byte {
@@ -1155,11 +1273,18 @@ func (x *NoteSecretsResponse) GetAloneWithTokens() bool {
 	return false
 }
 
-func (x *NoteSecretsResponse) GetSiblingTokens() [][]byte {
+func (x *NoteSecretsResponse) GetSiblingTokens() []*SiblingToken {
 	if x != nil {
 		return x.SiblingTokens
 	}
 	return nil
+}
+
+func (x *NoteSecretsResponse) GetSiblingsAreTraced() bool {
+	if x != nil {
+		return x.SiblingsAreTraced
+	}
+	return false
 }
 
 // How far one process has come with its requests without a token, which it numbers from 1.
@@ -1180,7 +1305,7 @@ type UnfencedProgress struct {
 
 func (x *UnfencedProgress) Reset() {
 	*x = UnfencedProgress{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1317,7 @@ func (x *UnfencedProgress) String() string {
 func (*UnfencedProgress) ProtoMessage() {}
 
 func (x *UnfencedProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[15]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1330,7 @@ func (x *UnfencedProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfencedProgress.ProtoReflect.Descriptor instead.
 func (*UnfencedProgress) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{15}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UnfencedProgress) GetSender() string {
@@ -1252,7 +1377,7 @@ type PassUnfencedRequest struct {
 
 func (x *PassUnfencedRequest) Reset() {
 	*x = PassUnfencedRequest{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[16]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1389,7 @@ func (x *PassUnfencedRequest) String() string {
 func (*PassUnfencedRequest) ProtoMessage() {}
 
 func (x *PassUnfencedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[16]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1402,7 @@ func (x *PassUnfencedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassUnfencedRequest.ProtoReflect.Descriptor instead.
 func (*PassUnfencedRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{16}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PassUnfencedRequest) GetAgain() bool {
@@ -1319,7 +1444,7 @@ type PassUnfencedResponse struct {
 
 func (x *PassUnfencedResponse) Reset() {
 	*x = PassUnfencedResponse{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1456,7 @@ func (x *PassUnfencedResponse) String() string {
 func (*PassUnfencedResponse) ProtoMessage() {}
 
 func (x *PassUnfencedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1469,7 @@ func (x *PassUnfencedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassUnfencedResponse.ProtoReflect.Descriptor instead.
 func (*PassUnfencedResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{17}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PassUnfencedResponse) GetPass() bool {
@@ -1375,7 +1500,7 @@ type SinkCall struct {
 
 func (x *SinkCall) Reset() {
 	*x = SinkCall{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[18]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1512,7 @@ func (x *SinkCall) String() string {
 func (*SinkCall) ProtoMessage() {}
 
 func (x *SinkCall) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[18]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1525,7 @@ func (x *SinkCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkCall.ProtoReflect.Descriptor instead.
 func (*SinkCall) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SinkCall) GetId() uint64 {
@@ -1448,7 +1573,7 @@ type SinkBatch struct {
 
 func (x *SinkBatch) Reset() {
 	*x = SinkBatch{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[19]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1585,7 @@ func (x *SinkBatch) String() string {
 func (*SinkBatch) ProtoMessage() {}
 
 func (x *SinkBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[19]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1598,7 @@ func (x *SinkBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkBatch.ProtoReflect.Descriptor instead.
 func (*SinkBatch) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SinkBatch) GetService() string {
@@ -1508,7 +1633,7 @@ type SinkAnswer struct {
 
 func (x *SinkAnswer) Reset() {
 	*x = SinkAnswer{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[20]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1645,7 @@ func (x *SinkAnswer) String() string {
 func (*SinkAnswer) ProtoMessage() {}
 
 func (x *SinkAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[20]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1658,7 @@ func (x *SinkAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkAnswer.ProtoReflect.Descriptor instead.
 func (*SinkAnswer) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SinkAnswer) GetId() uint64 {
@@ -1610,7 +1735,7 @@ type SinkAnswers struct {
 
 func (x *SinkAnswers) Reset() {
 	*x = SinkAnswers{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[21]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1747,7 @@ func (x *SinkAnswers) String() string {
 func (*SinkAnswers) ProtoMessage() {}
 
 func (x *SinkAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[21]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1760,7 @@ func (x *SinkAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkAnswers.ProtoReflect.Descriptor instead.
 func (*SinkAnswers) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SinkAnswers) GetAnswers() []*SinkAnswer {
@@ -1727,12 +1852,20 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\raccess_tokens\x18\x06 \x01(\v2\x1a.rootfence.v1.AccessTokensR\faccessTokens\x12\x1c\n" +
 	"\ttemporary\x18\a \x01(\bR\ttemporary\x12'\n" +
 	"\x0foffers_doubtful\x18\b \x01(\bR\x0eoffersDoubtful\x12\x1a\n" +
-	"\bdoubtful\x18\t \x03(\fR\bdoubtful\"i\n" +
+	"\bdoubtful\x18\t \x03(\fR\bdoubtful\"\x87\x01\n" +
 	"\fAccessTokens\x12\x14\n" +
 	"\x05known\x18\x01 \x03(\fR\x05known\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x17\n" +
-	"\alife_ms\x18\x03 \x01(\x03R\x06lifeMs\x12\x16\n" +
-	"\x06client\x18\x04 \x01(\fR\x06client\"\xc3\x02\n" +
+	"\alife_ms\x18\x03 \x01(\x03R\x06lifeMs\x12.\n" +
+	"\x05trace\x18\x05 \x01(\v2\x18.rootfence.v1.TokenTraceR\x05traceJ\x04\b\x04\x10\x05\"R\n" +
+	"\n" +
+	"TokenTrace\x12\x16\n" +
+	"\x06length\x18\x01 \x01(\rR\x06length\x12\x16\n" +
+	"\x06ending\x18\x02 \x01(\rR\x06ending\x12\x14\n" +
+	"\x05marks\x18\x03 \x01(\fR\x05marks\"`\n" +
+	"\fSiblingToken\x12 \n" +
+	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12.\n" +
+	"\x05trace\x18\x02 \x01(\v2\x18.rootfence.v1.TokenTraceR\x05trace\"\x95\x03\n" +
 	"\x13NoteSecretsResponse\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\fR\x04salt\x12\x1a\n" +
 	"\brecorded\x18\x02 \x03(\fR\brecorded\x12\x18\n" +
@@ -1741,8 +1874,11 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x12*\n" +
 	"\x11has_access_tokens\x18\x06 \x01(\bR\x0fhasAccessTokens\x12\x12\n" +
 	"\x04full\x18\a \x01(\bR\x04full\x12*\n" +
-	"\x11alone_with_tokens\x18\b \x01(\bR\x0faloneWithTokens\x12%\n" +
-	"\x0esibling_tokens\x18\t \x03(\fR\rsiblingTokens\"r\n" +
+	"\x11alone_with_tokens\x18\b \x01(\bR\x0faloneWithTokens\x12A\n" +
+	"\x0esibling_tokens\x18\n" +
+	" \x03(\v2\x1a.rootfence.v1.SiblingTokenR\rsiblingTokens\x12.\n" +
+	"\x13siblings_are_traced\x18\v \x01(\bR\x11siblingsAreTracedJ\x04\b\t\x10\n" +
+	"\"r\n" +
 	"\x10UnfencedProgress\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\x04R\x06passed\x12\x14\n" +
@@ -1807,7 +1943,7 @@ func file_rootfence_v1_sink_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_sink_proto_rawDescData
 }
 
-var file_rootfence_v1_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_rootfence_v1_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_rootfence_v1_sink_proto_goTypes = []any{
 	(*CommitRequest)(nil),                // 0: rootfence.v1.CommitRequest
 	(*CommitResponse)(nil),               // 1: rootfence.v1.CommitResponse
@@ -1823,64 +1959,69 @@ var file_rootfence_v1_sink_proto_goTypes = []any{
 	(*NoteToolServerResponse)(nil),       // 11: rootfence.v1.NoteToolServerResponse
 	(*NoteSecretsRequest)(nil),           // 12: rootfence.v1.NoteSecretsRequest
 	(*AccessTokens)(nil),                 // 13: rootfence.v1.AccessTokens
-	(*NoteSecretsResponse)(nil),          // 14: rootfence.v1.NoteSecretsResponse
-	(*UnfencedProgress)(nil),             // 15: rootfence.v1.UnfencedProgress
-	(*PassUnfencedRequest)(nil),          // 16: rootfence.v1.PassUnfencedRequest
-	(*PassUnfencedResponse)(nil),         // 17: rootfence.v1.PassUnfencedResponse
-	(*SinkCall)(nil),                     // 18: rootfence.v1.SinkCall
-	(*SinkBatch)(nil),                    // 19: rootfence.v1.SinkBatch
-	(*SinkAnswer)(nil),                   // 20: rootfence.v1.SinkAnswer
-	(*SinkAnswers)(nil),                  // 21: rootfence.v1.SinkAnswers
-	nil,                                  // 22: rootfence.v1.SinkAnswers.LeadersEntry
-	(*commonv1.Receipt)(nil),             // 23: rootfence.v1.Receipt
-	(*commonv1.Declarations)(nil),        // 24: rootfence.v1.Declarations
-	(*commonv1.Error)(nil),               // 25: rootfence.v1.Error
-	(*commonv1.ListPermitsRequest)(nil),  // 26: rootfence.v1.ListPermitsRequest
-	(*commonv1.ListPermitsResponse)(nil), // 27: rootfence.v1.ListPermitsResponse
+	(*TokenTrace)(nil),                   // 14: rootfence.v1.TokenTrace
+	(*SiblingToken)(nil),                 // 15: rootfence.v1.SiblingToken
+	(*NoteSecretsResponse)(nil),          // 16: rootfence.v1.NoteSecretsResponse
+	(*UnfencedProgress)(nil),             // 17: rootfence.v1.UnfencedProgress
+	(*PassUnfencedRequest)(nil),          // 18: rootfence.v1.PassUnfencedRequest
+	(*PassUnfencedResponse)(nil),         // 19: rootfence.v1.PassUnfencedResponse
+	(*SinkCall)(nil),                     // 20: rootfence.v1.SinkCall
+	(*SinkBatch)(nil),                    // 21: rootfence.v1.SinkBatch
+	(*SinkAnswer)(nil),                   // 22: rootfence.v1.SinkAnswer
+	(*SinkAnswers)(nil),                  // 23: rootfence.v1.SinkAnswers
+	nil,                                  // 24: rootfence.v1.SinkAnswers.LeadersEntry
+	(*commonv1.Receipt)(nil),             // 25: rootfence.v1.Receipt
+	(*commonv1.Declarations)(nil),        // 26: rootfence.v1.Declarations
+	(*commonv1.Error)(nil),               // 27: rootfence.v1.Error
+	(*commonv1.ListPermitsRequest)(nil),  // 28: rootfence.v1.ListPermitsRequest
+	(*commonv1.ListPermitsResponse)(nil), // 29: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_sink_proto_depIdxs = []int32{
-	23, // 0: rootfence.v1.CommitResponse.receipt:type_name -> rootfence.v1.Receipt
-	23, // 1: rootfence.v1.AdmitResponse.receipt:type_name -> rootfence.v1.Receipt
-	24, // 2: rootfence.v1.AdmitResponse.declarations:type_name -> rootfence.v1.Declarations
-	23, // 3: rootfence.v1.SettleResponse.receipt:type_name -> rootfence.v1.Receipt
-	24, // 4: rootfence.v1.NoteToolServerResponse.declarations:type_name -> rootfence.v1.Declarations
+	25, // 0: rootfence.v1.CommitResponse.receipt:type_name -> rootfence.v1.Receipt
+	25, // 1: rootfence.v1.AdmitResponse.receipt:type_name -> rootfence.v1.Receipt
+	26, // 2: rootfence.v1.AdmitResponse.declarations:type_name -> rootfence.v1.Declarations
+	25, // 3: rootfence.v1.SettleResponse.receipt:type_name -> rootfence.v1.Receipt
+	26, // 4: rootfence.v1.NoteToolServerResponse.declarations:type_name -> rootfence.v1.Declarations
 	13, // 5: rootfence.v1.NoteSecretsRequest.access_tokens:type_name -> rootfence.v1.AccessTokens
-	15, // 6: rootfence.v1.PassUnfencedRequest.progress:type_name -> rootfence.v1.UnfencedProgress
-	0,  // 7: rootfence.v1.SinkCall.commit:type_name -> rootfence.v1.CommitRequest
-	2,  // 8: rootfence.v1.SinkCall.admit:type_name -> rootfence.v1.AdmitRequest
-	4,  // 9: rootfence.v1.SinkCall.check:type_name -> rootfence.v1.CheckPermitRequest
-	6,  // 10: rootfence.v1.SinkCall.settle:type_name -> rootfence.v1.SettleRequest
-	18, // 11: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
-	25, // 12: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
-	23, // 13: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
-	24, // 14: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
-	20, // 15: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
-	22, // 16: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
-	0,  // 17: rootfence.v1.Sink.Commit:input_type -> rootfence.v1.CommitRequest
-	2,  // 18: rootfence.v1.Sink.Admit:input_type -> rootfence.v1.AdmitRequest
-	4,  // 19: rootfence.v1.Sink.CheckPermit:input_type -> rootfence.v1.CheckPermitRequest
-	6,  // 20: rootfence.v1.Sink.Settle:input_type -> rootfence.v1.SettleRequest
-	26, // 21: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	16, // 22: rootfence.v1.Sink.PassUnfenced:input_type -> rootfence.v1.PassUnfencedRequest
-	8,  // 23: rootfence.v1.Sink.OpenToken:input_type -> rootfence.v1.OpenTokenRequest
-	10, // 24: rootfence.v1.Sink.NoteToolServer:input_type -> rootfence.v1.NoteToolServerRequest
-	12, // 25: rootfence.v1.Sink.NoteSecrets:input_type -> rootfence.v1.NoteSecretsRequest
-	19, // 26: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
-	1,  // 27: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
-	3,  // 28: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
-	5,  // 29: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
-	7,  // 30: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
-	27, // 31: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	17, // 32: rootfence.v1.Sink.PassUnfenced:output_type -> rootfence.v1.PassUnfencedResponse
-	9,  // 33: rootfence.v1.Sink.OpenToken:output_type -> rootfence.v1.OpenTokenResponse
-	11, // 34: rootfence.v1.Sink.NoteToolServer:output_type -> rootfence.v1.NoteToolServerResponse
-	14, // 35: rootfence.v1.Sink.NoteSecrets:output_type -> rootfence.v1.NoteSecretsResponse
-	21, // 36: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
-	27, // [27:37] is the sub-list for method output_type
-	17, // [17:27] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 6: rootfence.v1.AccessTokens.trace:type_name -> rootfence.v1.TokenTrace
+	14, // 7: rootfence.v1.SiblingToken.trace:type_name -> rootfence.v1.TokenTrace
+	15, // 8: rootfence.v1.NoteSecretsResponse.sibling_tokens:type_name -> rootfence.v1.SiblingToken
+	17, // 9: rootfence.v1.PassUnfencedRequest.progress:type_name -> rootfence.v1.UnfencedProgress
+	0,  // 10: rootfence.v1.SinkCall.commit:type_name -> rootfence.v1.CommitRequest
+	2,  // 11: rootfence.v1.SinkCall.admit:type_name -> rootfence.v1.AdmitRequest
+	4,  // 12: rootfence.v1.SinkCall.check:type_name -> rootfence.v1.CheckPermitRequest
+	6,  // 13: rootfence.v1.SinkCall.settle:type_name -> rootfence.v1.SettleRequest
+	20, // 14: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
+	27, // 15: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
+	25, // 16: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
+	26, // 17: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
+	22, // 18: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
+	24, // 19: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
+	0,  // 20: rootfence.v1.Sink.Commit:input_type -> rootfence.v1.CommitRequest
+	2,  // 21: rootfence.v1.Sink.Admit:input_type -> rootfence.v1.AdmitRequest
+	4,  // 22: rootfence.v1.Sink.CheckPermit:input_type -> rootfence.v1.CheckPermitRequest
+	6,  // 23: rootfence.v1.Sink.Settle:input_type -> rootfence.v1.SettleRequest
+	28, // 24: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	18, // 25: rootfence.v1.Sink.PassUnfenced:input_type -> rootfence.v1.PassUnfencedRequest
+	8,  // 26: rootfence.v1.Sink.OpenToken:input_type -> rootfence.v1.OpenTokenRequest
+	10, // 27: rootfence.v1.Sink.NoteToolServer:input_type -> rootfence.v1.NoteToolServerRequest
+	12, // 28: rootfence.v1.Sink.NoteSecrets:input_type -> rootfence.v1.NoteSecretsRequest
+	21, // 29: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
+	1,  // 30: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
+	3,  // 31: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
+	5,  // 32: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
+	7,  // 33: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
+	29, // 34: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	19, // 35: rootfence.v1.Sink.PassUnfenced:output_type -> rootfence.v1.PassUnfencedResponse
+	9,  // 36: rootfence.v1.Sink.OpenToken:output_type -> rootfence.v1.OpenTokenResponse
+	11, // 37: rootfence.v1.Sink.NoteToolServer:output_type -> rootfence.v1.NoteToolServerResponse
+	16, // 38: rootfence.v1.Sink.NoteSecrets:output_type -> rootfence.v1.NoteSecretsResponse
+	23, // 39: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
+	30, // [30:40] is the sub-list for method output_type
+	20, // [20:30] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_sink_proto_init() }
@@ -1894,7 +2035,7 @@ func file_rootfence_v1_sink_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_sink_proto_rawDesc), len(file_rootfence_v1_sink_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

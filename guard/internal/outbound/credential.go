@@ -1,6 +1,7 @@
 package outbound
 
 import (
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -72,11 +73,12 @@ func (s *Secrets) credential(user *url.Userinfo, inURL ...entry) (*Credential, e
 	for _, e := range s.file.headers {
 		c.add(e)
 	}
+	mayLackTokens := s.subscription == nil || s.siblings.someAreUntraced
+	if like := cmp.Or(s.token, s.lastToken); mayLackTokens && like != "" && (s.token != "" || s.LacksToken()) {
+		c.doubtTokensLike(like)
+	}
+	c.allowForSiblings()
 	if s.token != "" {
-		if s.subscription == nil || s.siblings != nil {
-			c.doubtTokensLike(s.token)
-			c.doubtSiblings(s.token, s.siblings)
-		}
 		c.add(bearer(s.token))
 	}
 	for _, e := range slices.Concat(s.file.secretSettings(), inURL) {

@@ -1,6 +1,7 @@
 package outbound
 
 import (
+	"cmp"
 	"crypto/rand"
 	"log/slog"
 	"net/url"
@@ -36,6 +37,8 @@ type Secrets struct {
 	// former has the secrets that these have replaced, which may still be valid, other proxies' tokens,
 	// and the secrets in the present URL, which an answer from an earlier one may quote.
 	former []entry
+	// lastToken is token, or the one before if there is none now.
+	lastToken string
 	// siblings never changes.
 	siblings siblingTokens
 	// doubt is why an answer could quote a secret that is not masked, or nil.
@@ -247,7 +250,7 @@ func (k *Keeper) publish(f file) {
 			next.former = append(next.former, e)
 		}
 	}
-	next.doubt, next.siblings = k.doubtWith(f), k.siblings
+	next.doubt, next.siblings, next.lastToken = k.doubtWith(f), k.siblings, cmp.Or(token, old.lastToken)
 	for other := range k.live {
 		if e := bearer(other); other != token && !slices.Contains(next.former, e) {
 			next.former = append(next.former, e)

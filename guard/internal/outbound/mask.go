@@ -103,6 +103,9 @@ func (c *Credential) LongestSecret() int { return c.longest }
 // find returns where text has secrets, and the place and the doubt of the first that is no part of a certain one.
 // A span's third number, if it has one, is where the text begins that it is known by.
 func (c *Credential) find(text []byte) (spans [][]int, doubtAt int, err error) {
+	if c.secrets.quotesSibling(text) {
+		return [][]int{{0, len(text)}}, 0, errSiblingsToken
+	}
 	var joined joinedLines
 	// The patterns with a doubt come last.
 	for _, p := range c.hidden {

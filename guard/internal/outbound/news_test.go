@@ -100,7 +100,9 @@ func sender(witness *Keeper) *Keeper {
 	})
 	k.Subscribe(witnesses(witness))
 	k.NoteWith(func(_ context.Context, r *apiv1.NoteSecretsRequest) (*apiv1.NoteSecretsResponse, error) {
-		return &apiv1.NoteSecretsResponse{Salt: []byte("the salt"), Recorded: r.InUse, AloneWithTokens: true}, nil
+		return &apiv1.NoteSecretsResponse{
+			Salt: []byte("the salt"), Recorded: r.InUse, AloneWithTokens: true, SiblingsAreTraced: true,
+		}, nil
 	})
 	return k
 }

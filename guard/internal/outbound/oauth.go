@@ -27,9 +27,11 @@ const (
 	// renewalPatience is how long requests wait for a token to replace one that got a 401. Any agent may be
 	// able to provoke that, and the token may still be good for the others.
 	renewalPatience = 250 * time.Millisecond
+	// tellingPatience takes its place once the endpoint has answered, while the other proxies hear of the token.
+	tellingPatience = tellTimeout + 2*newsWait + renewalPatience
 	// assumedLife is for a token that comes with no expiry.
 	assumedLife = time.Hour
-	maxToken    = 16 << 10
+	maxToken    = limits.AccessTokenSize
 	// A 401 brings no new token once the proxy has maxOwnTokens that are valid, or the service has maxLiveTokens.
 	// An agent that provokes 401s thus leaves room in the cluster's record for the tokens that are due.
 	maxOwnTokens, maxLiveTokens = 8, limits.AccessTokens / 4
@@ -51,7 +53,7 @@ type grant struct {
 	expiries []time.Time
 	// fetching is closed when the try that is under way ends. It is nil if there is none.
 	fetching chan struct{}
-	// brief is closed then too, or after renewalPatience.
+	// brief is closed then too, or when the patience of requests ends.
 	brief chan struct{}
 	// untold is a token of which no peer has heard. The next try takes it, or unused ones would pile up.
 	untold *oauth2.Token
@@ -108,11 +110,13 @@ func (k *Keeper) renewGrant(g *grant, s *Secrets) <-chan struct{} {
 func (k *Keeper) fetch(g *grant, s *Secrets, brief chan struct{}, token *oauth2.Token) {
 	release := sync.OnceFunc(func() { close(brief) })
 	defer release()
-	defer time.AfterFunc(renewalPatience, release).Stop()
+	patience := time.AfterFunc(renewalPatience, release)
+	defer patience.Stop()
 	began := time.Now()
 	var err error
 	if !token.Valid() {
 		token, err = s.fetchToken()
+		patience.Reset(tellingPatience)
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()

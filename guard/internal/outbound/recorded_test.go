@@ -45,7 +45,7 @@ func TestAnotherServicesTokenWithholdsAnAnswer(t *testing.T) {
 	const own, sibling, data = "4eC39HqLyjWDarjt", "Zr9Lx4Vb8Nc3Jd7Q", "5f1c0de2a9b84c7d"
 	node := sender(NewKeeper(slog.New(slog.DiscardHandler), nil))
 	node.NoteWith(func(context.Context, *apiv1.NoteSecretsRequest) (*apiv1.NoteSecretsResponse, error) {
-		return &apiv1.NoteSecretsResponse{SiblingTokens: [][]byte{fingerprintOfToken(sibling)}}, nil
+		return &apiv1.NoteSecretsResponse{SiblingTokens: recordOf(sibling)}, nil
 	})
 	issue(node, own, time.Hour)
 	for text, isWithheld := range map[string]bool{

@@ -2,57 +2,93 @@ package outbound
 
 import (
 	"bytes"
-	"encoding/base64"
+	"encoding/binary"
 	"errors"
-	"maps"
+	"math"
 	"slices"
-	"strings"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 )
 
 // Several services may stand before one API, which may quote the OAuth token of one to the agents of another.
-// Services do not tell each other their secrets, so a proxy knows of those tokens only from the cluster's record.
+// Services do not tell each other their secrets. So the cluster records a trace of each token, which says where in a
+// text that token could be, and its fingerprint decides. See journal/bugs/secrets/sibling-service-shows-oauth-token.md.
 
-var errSiblingsToken = errors.New("it quotes another service's OAuth token; give each service a client of its own")
+// endingSize is how many of a token's last bytes its trace has a hash of.
+const endingSize = 8
 
-// siblingTokens has the fingerprints of other services' tokens that may be of this proxy's client.
-// It is nil only if no other service is known to use OAuth.
-type siblingTokens map[string]bool
+var errSiblingsToken = errors.New("it quotes another service's OAuth token")
+
+// endingOf is short, so that it tells little of a token. Clusters store these, so it must never change.
+func endingOf(text []byte) uint16 {
+	const multiplier, dropped = 0x9e3779b97f4a7c15, 48
+	return uint16(binary.LittleEndian.Uint64(text[len(text)-endingSize:]) * multiplier >> dropped)
+}
+
+// traceOf returns nil for a token that is too short to have one.
+func traceOf(token string) *apiv1.TokenTrace {
+	if len(token) < endingSize {
+		return nil
+	}
+	marks := slices.DeleteFunc([]byte(token), func(b byte) bool { return !isPunctuation(rune(b)) })
+	slices.Sort(marks)
+	return &apiv1.TokenTrace{
+		Length: uint32(len(token)), Ending: uint32(endingOf([]byte(token))), Marks: slices.Compact(marks),
+	}
+}
+
+// siblingTokens is what the cluster has said of other services' valid tokens.
+type siblingTokens struct {
+	traced []*apiv1.SiblingToken
+	// endings has those of traced, and is nil if there is none. shortest is the least of their lengths.
+	endings  *[math.MaxUint16 + 1]bool
+	shortest int
+	// someAreUntraced holds while a token that release 0.6.0 has recorded may be valid.
+	someAreUntraced bool
+}
+
+func siblingsIn(answer *apiv1.NoteSecretsResponse) siblingTokens {
+	s := siblingTokens{
+		traced: answer.GetSiblingTokens(), shortest: maxToken, someAreUntraced: !answer.GetSiblingsAreTraced(),
+	}
+	if len(s.traced) > 0 {
+		s.endings = new([math.MaxUint16 + 1]bool)
+	}
+	for _, t := range s.traced {
+		s.endings[uint16(t.Trace.GetEnding())], s.shortest = true, min(s.shortest, int(t.Trace.GetLength()))
+	}
+	return s
+}
 
 func (k *Keeper) learnSiblings(answer *apiv1.NoteSecretsResponse) {
-	var tokens siblingTokens
-	if !answer.GetAloneWithTokens() {
-		tokens = siblingTokens{}
-		for _, f := range answer.GetSiblingTokens() {
-			tokens[string(f)] = true
-		}
-	}
-	if (tokens == nil) != (k.siblings == nil) || !maps.Equal(tokens, k.siblings) {
-		k.siblings = tokens
+	isSame := func(a, b *apiv1.SiblingToken) bool { return bytes.Equal(a.Fingerprint, b.Fingerprint) }
+	if k.siblings.someAreUntraced == answer.GetSiblingsAreTraced() ||
+		!slices.EqualFunc(k.siblings.traced, answer.GetSiblingTokens(), isSame) {
+		k.siblings = siblingsIn(answer)
 		k.publish(k.current.file)
 	}
 }
 
-// doubtSiblings follows doubtTokensLike, and finds the bare tokens that have no telling prefix, as a JWT has.
-// One client's tokens are taken to have one length.
-func (c *Credential) doubtSiblings(own string, tokens siblingTokens) {
-	if len(tokens) == 0 || strings.HasPrefix(own, "eyJ") {
-		return
+// allowForSiblings keeps a read or a range from cutting another service's token in two.
+func (c *Credential) allowForSiblings() {
+	// growth allows for base64 that is escaped and wrapped.
+	const growth = 3
+	for _, t := range c.secrets.siblings.traced {
+		c.longest = max(c.longest, growth*int(t.Trace.GetLength())+longestBreak)
+		for _, b := range append([]byte(base64Marks), t.Trace.GetMarks()...) {
+			c.inSecrets[b] = true
+		}
 	}
-	p := newPattern(`[\w.~+/=-]{8,}`, "", errSiblingsToken)
-	p.isData = func(word []byte) bool {
-		return len(word) < len(own) ||
-			!slices.ContainsFunc(readingsOf(word), func(text []byte) bool { return tokens.areIn(text, own) })
-	}
-	c.hidden = append(c.hidden, p)
 }
 
-// areIn reports whether text has one of the tokens, other than own.
-func (tokens siblingTokens) areIn(text []byte, own string) bool {
-	for word := range bytes.FieldsFuncSeq(text, func(r rune) bool { return r <= ' ' || r > '~' }) {
-		for ; len(word) >= len(own); word = word[1:] {
-			if part := string(word[:len(own)]); part != own && tokens[string(fingerprintOfToken(part))] {
+// quotesSibling reports whether any reading of the text has a traced token.
+func (s *Secrets) quotesSibling(text []byte) bool {
+	if s.siblings.endings == nil || len(text) < s.siblings.shortest {
+		return false
+	}
+	for reading := range readingsOf(text, s.siblings.shortest) {
+		for end := endingSize; end <= len(reading); end++ {
+			if s.siblings.endings[endingOf(reading[:end])] && s.endsWithSibling(reading[:end]) {
 				return true
 			}
 		}
@@ -60,18 +96,15 @@ func (tokens siblingTokens) areIn(text []byte, own string) bool {
 	return false
 }
 
-// toStandardBase64 turns what neither alphabet has into zero bits, so that decoding goes on after it.
-var toStandardBase64 = strings.NewReplacer("-", "+", "_", "/", "=", "A", ".", "A", "~", "A")
-
-// readingsOf returns a word, and what it means as base64, wherever in the word that may begin.
-func readingsOf(word []byte) [][]byte {
-	const group = 4
-	readings, standard := [][]byte{word}, toStandardBase64.Replace(string(word))+"AAA"
-	for start := range group {
-		rest := standard[start:]
-		if text, err := base64.StdEncoding.DecodeString(rest[:len(rest)-len(rest)%group]); err == nil {
-			readings = append(readings, text)
+func (s *Secrets) endsWithSibling(text []byte) bool {
+	ending := uint32(endingOf(text))
+	return slices.ContainsFunc(s.siblings.traced, func(t *apiv1.SiblingToken) bool {
+		if t.Trace.GetEnding() != ending || int(t.Trace.GetLength()) > len(text) {
+			return false
 		}
-	}
-	return readings
+		token := string(text[len(text)-int(t.Trace.GetLength()):])
+		// An endpoint may give two services the same token, which is then masked like any of this one's.
+		return bytes.Equal(fingerprintOfToken(token), t.Fingerprint) &&
+			token != s.token && !slices.Contains(s.former, bearer(token))
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -27,13 +26,6 @@ func fingerprintOfToken(token string) []byte {
 	return sum[:16]
 }
 
-// fingerprintOfClient stands for an OAuth client at one API, which may quote any of the client's tokens.
-func (k *Keeper) fingerprintOfClient(g *grant) []byte {
-	parts := []string{g.settings[oauthURL], g.settings[oauthID], g.settings[oauthAudience], Address(&k.upstream)}
-	sum := sha256.Sum256(fmt.Appendf(nil, "rootfence OAuth client\n%q", parts))
-	return sum[:16]
-}
-
 // isRefusal reports an answer of the control group that another try would get too.
 func isRefusal(err error) bool { return errors.Is(err, reason.TooLarge) }
 
@@ -52,7 +44,7 @@ func (k *Keeper) recordToken(g *grant, token string, expiry time.Time) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), newsTimeout)
 	defer cancel()
 	answer, err := k.noteTokens(ctx, &apiv1.AccessTokens{
-		Next: fingerprintOfToken(token), LifeMs: time.Until(expiry).Milliseconds(), Client: k.fingerprintOfClient(g),
+		Next: fingerprintOfToken(token), LifeMs: time.Until(expiry).Milliseconds(), Trace: traceOf(token),
 	})
 	if g.refusal = nil; isRefusal(err) {
 		g.refusal = err
@@ -61,7 +53,8 @@ func (k *Keeper) recordToken(g *grant, token string, expiry time.Time) bool {
 		k.complaints.Do(func() { k.log.Warn("the cluster did not record a new OAuth token", "err", err) })
 		return false
 	}
-	if isFirst := g.rejected == nil; isFirst && !answer.GetAloneWithTokens() || len(answer.GetSiblingTokens()) > 0 {
+	isFirst, isTraced := g.rejected == nil, answer.GetClusterVersion() != 0
+	if !answer.GetAloneWithTokens() && (isFirst || isTraced) {
 		// Other services' proxies hear of it only by asking.
 		k.mu.Unlock()
 		time.Sleep(newsWait)
@@ -78,7 +71,7 @@ func (k *Keeper) confirmTokens(ctx context.Context) error {
 		return nil
 	}
 	for hasAskedPeers := false; ; hasAskedPeers = true {
-		tokens := &apiv1.AccessTokens{Client: k.fingerprintOfClient(k.grant)}
+		tokens := &apiv1.AccessTokens{}
 		for token := range k.live {
 			tokens.Known = append(tokens.Known, fingerprintOfToken(token))
 		}

@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -31,14 +32,12 @@ func noteAccessTokens(
 	state *pb.ControlState, note *pb.NoteSecrets, now time.Time,
 ) (*apiv1.NoteSecretsResponse, *pb.UpstreamSecrets, error) {
 	r := note.Request.AccessTokens
-	answer := describeSiblings(state, note.Service, r.Client, now)
+	answer := describeSiblings(state, note.Service, now)
 	offered := r.Known
-	for _, f := range [][]byte{r.Next, r.Client} {
-		if len(f) > 0 {
-			offered = append(slices.Clip(offered), f)
-		}
+	if len(r.Next) > 0 {
+		offered = append(slices.Clip(offered), r.Next)
 	}
-	if err := checkFingerprints(offered, maxKnownTokens); err != nil {
+	if err := cmp.Or(checkFingerprints(offered, maxKnownTokens), checkTrace(r.Trace)); err != nil {
 		return nil, nil, err
 	}
 	record := cmp.Or(findUpstreamSecrets(state, note.Service), &pb.UpstreamSecrets{Service: note.Service})
@@ -59,7 +58,8 @@ func noteAccessTokens(
 	live = append(live, next)
 	slices.SortStableFunc(live, func(a, b *pb.AccessToken) int { return cmp.Compare(b.ExpiresMs, a.ExpiresMs) })
 	changed := proto.CloneOf(record)
-	if (&draft{ControlState: state}).clusterVersion() < topology.SeventhVersion {
+	version := (&draft{ControlState: state}).clusterVersion()
+	if version < topology.SeventhVersion {
 		// Running proxies of release 0.6.0 keep only the 32 that expire last, and would refuse for lack of the others.
 		changed.AccessTokens = live[:min(len(live), maxUpstreamSecrets)]
 		return answer, changed, nil
@@ -67,25 +67,37 @@ func noteAccessTokens(
 	if len(live) > limits.AccessTokens {
 		return nil, nil, errTooManyTokens
 	}
-	next.Client, changed.AccessTokens = r.Client, live
+	next.Trace, changed.AccessTokens, answer.ClusterVersion = r.Trace, live, uint32(version)
 	return answer, changed, nil
 }
 
 // describeSiblings returns what a proxy must know of other services' tokens. Its API may quote those,
 // and services do not tell each other their secrets.
-func describeSiblings(state *pb.ControlState, service string, client []byte, now time.Time) *apiv1.NoteSecretsResponse {
-	answer := &apiv1.NoteSecretsResponse{AloneWithTokens: true}
+func describeSiblings(state *pb.ControlState, service string, now time.Time) *apiv1.NoteSecretsResponse {
+	answer := &apiv1.NoteSecretsResponse{AloneWithTokens: true, SiblingsAreTraced: true}
 	for _, other := range state.UpstreamSecrets {
-		if other.Service == service {
+		if other.Service == service || len(other.AccessTokens) == 0 {
 			continue
 		}
-		for _, t := range other.AccessTokens {
+		// A call can outlast its service's tokens, and a token can outlast its service.
+		if (&draft{ControlState: state}).service(other.Service) != nil {
 			answer.AloneWithTokens = false
-			// A token from before version 7 names no client.
-			if t.ExpiresMs > now.UnixMilli() && (len(t.Client) == 0 || bytes.Equal(t.Client, client)) {
-				answer.SiblingTokens = append(answer.SiblingTokens, t.Fingerprint)
+		}
+		for _, t := range other.AccessTokens {
+			switch {
+			case t.ExpiresMs <= now.UnixMilli():
+			case t.Trace == nil:
+				answer.SiblingsAreTraced = false
+			default:
+				sibling := &apiv1.SiblingToken{Fingerprint: t.Fingerprint, Trace: t.Trace}
+				answer.SiblingTokens = append(answer.SiblingTokens, sibling)
 			}
 		}
 	}
 	return answer
+}
+
+func checkTrace(trace *apiv1.TokenTrace) error {
+	return cmp.Or(limits.Count("bytes of a token", int(trace.GetLength()), limits.AccessTokenSize),
+		limits.Count("marks of a token", len(trace.GetMarks()), math.MaxUint8))
 }

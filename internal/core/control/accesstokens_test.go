@@ -45,8 +45,8 @@ func TestATokenIsRecordedUntilItExpiresOrIsEnded(t *testing.T) {
 }
 
 // recordToken records one with a life of 10 ms.
-func (d *draft) recordToken(service string, number int, client []byte, atMs int64) error {
-	tokens := &apiv1.AccessTokens{Next: fmt.Appendf(nil, "%016d", number), LifeMs: 10, Client: client}
+func (d *draft) recordToken(service string, number int, trace *apiv1.TokenTrace, atMs int64) error {
+	tokens := &apiv1.AccessTokens{Next: fmt.Appendf(nil, "%016d", number), LifeMs: 10, Trace: trace}
 	note := &pb.NoteSecrets{Service: service, Request: &apiv1.NoteSecretsRequest{AccessTokens: tokens}}
 	_, changed, err := noteAccessTokens(d.ControlState, note, time.UnixMilli(atMs))
 	if err == nil {
@@ -67,20 +67,24 @@ func TestAFullRecordRefusesANewTokenAndDropsNone(t *testing.T) {
 	must.Do(t, d.recordToken("crm", -1, nil, 10))
 }
 
-func TestServicesThatShareAnOAuthClientHearOfEachOthersTokens(t *testing.T) {
-	d, clients := &draft{ControlState: withProxy(t, topology.SeventhVersion)}, fingerprintsOf("ab")
-	siblingsAt := func(ms int64) *apiv1.NoteSecretsResponse {
-		return describeSiblings(d.ControlState, "crm", clients[0], time.UnixMilli(ms))
-	}
-	must.Do(t, d.recordToken("crm", 1, clients[0], 0))
-	if got := siblingsAt(0); !got.AloneWithTokens || got.SiblingTokens != nil {
-		t.Errorf("the only service got %v", got)
-	}
-	must.Do(t, d.recordToken("billing", 2, clients[1], 0))
-	must.Do(t, d.recordToken("billing", 3, clients[0], 0))
-	for ms, want := range map[int64]string{9: "[0000000000000003]", 10: "[]"} {
-		if got := siblingsAt(ms); got.AloneWithTokens || fmt.Sprintf("%s", got.SiblingTokens) != want {
-			t.Errorf("at %d ms, got %v", ms, got)
+func TestServicesHearOfEachOthersValidTokens(t *testing.T) {
+	d, trace := &draft{ControlState: withProxy(t, topology.SeventhVersion)}, &apiv1.TokenTrace{Length: 40}
+	must.Do(t, d.recordToken("crm", 1, trace, 0))
+	must.Do(t, d.recordToken("crm", 2, nil, 0))
+	must.Do(t, d.recordToken("removed", 3, trace, 0))
+	for _, c := range []struct {
+		service         string
+		atMs            int64
+		tokens          int
+		alone, complete bool
+	}{
+		{"crm", 9, 1, true, true},
+		{"billing", 9, 2, false, false},
+		{"billing", 10, 0, false, true},
+	} {
+		got := describeSiblings(d.ControlState, c.service, time.UnixMilli(c.atMs))
+		if len(got.SiblingTokens) != c.tokens || got.AloneWithTokens != c.alone || got.SiblingsAreTraced != c.complete {
+			t.Errorf("%+v got %v", c, got)
 		}
 	}
 }
@@ -88,10 +92,10 @@ func TestServicesThatShareAnOAuthClientHearOfEachOthersTokens(t *testing.T) {
 func TestTheRecordOfTokensStaysAsItWasBeforeVersion7(t *testing.T) {
 	d := &draft{ControlState: withProxy(t, topology.SixthVersion)}
 	for n := range 2 * maxUpstreamSecrets {
-		must.Do(t, d.recordToken("crm", n, fingerprintsOf("a")[0], 0))
+		must.Do(t, d.recordToken("crm", n, &apiv1.TokenTrace{Length: 40}, 0))
 	}
 	kept := findUpstreamSecrets(d.ControlState, "crm").AccessTokens
-	if len(kept) != maxUpstreamSecrets || kept[0].Client != nil {
+	if len(kept) != maxUpstreamSecrets || kept[0].Trace != nil {
 		t.Errorf("the record is %v", kept)
 	}
 }

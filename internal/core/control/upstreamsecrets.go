@@ -148,6 +148,7 @@ func (r *role) noteSecrets(note *pb.NoteSecrets, reply replica.Answer[*apiv1.Not
 			reply(&apiv1.NoteSecretsResponse{
 				Salt: answer.GetSalt(), Missing: answer.GetMissing(),
 				AloneWithTokens: answer.GetAloneWithTokens(), SiblingTokens: answer.GetSiblingTokens(),
+				SiblingsAreTraced: answer.GetSiblingsAreTraced(),
 			}, err)
 		})
 		return

@@ -624,8 +624,8 @@ type AccessToken struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Fingerprint []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	ExpiresMs   int64                  `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
-	// See AccessTokens.client. It is set from cluster version 7.
-	Client        []byte `protobuf:"bytes,3,opt,name=client,proto3" json:"client,omitempty"`
+	// It is set from cluster version 7, unless the token's proxy runs release 0.6.0.
+	Trace         *apiv1.TokenTrace `protobuf:"bytes,4,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,9 +674,9 @@ func (x *AccessToken) GetExpiresMs() int64 {
 	return 0
 }
 
-func (x *AccessToken) GetClient() []byte {
+func (x *AccessToken) GetTrace() *apiv1.TokenTrace {
 	if x != nil {
-		return x.Client
+		return x.Trace
 	}
 	return nil
 }
@@ -2637,12 +2637,12 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\rformers_ended\x18\x03 \x01(\bR\fformersEnded\x12\x12\n" +
 	"\x04salt\x18\x04 \x01(\fR\x04salt\x12G\n" +
 	"\raccess_tokens\x18\x05 \x03(\v2\".rootfence.internal.v1.AccessTokenR\faccessTokens\x12\x1a\n" +
-	"\bdoubtful\x18\x06 \x03(\fR\bdoubtful\"f\n" +
+	"\bdoubtful\x18\x06 \x03(\fR\bdoubtful\"\x84\x01\n" +
 	"\vAccessToken\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x1d\n" +
 	"\n" +
-	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12\x16\n" +
-	"\x06client\x18\x03 \x01(\fR\x06client\"c\n" +
+	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12.\n" +
+	"\x05trace\x18\x04 \x01(\v2\x18.rootfence.v1.TokenTraceR\x05traceJ\x04\b\x03\x10\x04\"c\n" +
 	"\vNoteSecrets\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12:\n" +
 	"\arequest\x18\x02 \x01(\v2 .rootfence.v1.NoteSecretsRequestR\arequest\"@\n" +
@@ -2849,39 +2849,40 @@ var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*Observation)(nil),                 // 37: rootfence.internal.v1.Observation
 	(*apiv1.Trust)(nil),                 // 38: rootfence.v1.Trust
 	(*ServiceSuspensionsRecord)(nil),    // 39: rootfence.internal.v1.ServiceSuspensionsRecord
-	(*apiv1.NoteSecretsRequest)(nil),    // 40: rootfence.v1.NoteSecretsRequest
-	(*apiv1.ProxySettings)(nil),         // 41: rootfence.v1.ProxySettings
-	(*apiv1.Key)(nil),                   // 42: rootfence.v1.Key
-	(*apiv1.AddNodeRequest)(nil),        // 43: rootfence.v1.AddNodeRequest
-	(*apiv1.MoveReplicaRequest)(nil),    // 44: rootfence.v1.MoveReplicaRequest
-	(*apiv1.ReplaceNodeRequest)(nil),    // 45: rootfence.v1.ReplaceNodeRequest
-	(*apiv1.RemoveNodeRequest)(nil),     // 46: rootfence.v1.RemoveNodeRequest
-	(*apiv1.AddServiceRequest)(nil),     // 47: rootfence.v1.AddServiceRequest
-	(*apiv1.SetAddressRequest)(nil),     // 48: rootfence.v1.SetAddressRequest
-	(*apiv1.SetRepairRequest)(nil),      // 49: rootfence.v1.SetRepairRequest
-	(*apiv1.SetLeaderZonesRequest)(nil), // 50: rootfence.v1.SetLeaderZonesRequest
-	(*apiv1.RetireSecretsRequest)(nil),  // 51: rootfence.v1.RetireSecretsRequest
-	(*apiv1.RegisterKeysRequest)(nil),   // 52: rootfence.v1.RegisterKeysRequest
-	(*apiv1.RevokeKeyRequest)(nil),      // 53: rootfence.v1.RevokeKeyRequest
-	(*apiv1.DeclareRequest)(nil),        // 54: rootfence.v1.DeclareRequest
-	(*apiv1.GrowServiceRequest)(nil),    // 55: rootfence.v1.GrowServiceRequest
-	(*apiv1.RemoveServiceRequest)(nil),  // 56: rootfence.v1.RemoveServiceRequest
-	(*apiv1.SetWebhookRequest)(nil),     // 57: rootfence.v1.SetWebhookRequest
-	(*apiv1.RemoveWebhookRequest)(nil),  // 58: rootfence.v1.RemoveWebhookRequest
-	(*apiv1.SetProviderRequest)(nil),    // 59: rootfence.v1.SetProviderRequest
-	(*apiv1.RemoveProviderRequest)(nil), // 60: rootfence.v1.RemoveProviderRequest
-	(*apiv1.SetTrustRequest)(nil),       // 61: rootfence.v1.SetTrustRequest
-	(*apiv1.RemoveTrustRequest)(nil),    // 62: rootfence.v1.RemoveTrustRequest
-	(*apiv1.ObserveRequest)(nil),        // 63: rootfence.v1.ObserveRequest
-	(*apiv1.EndSecretsRequest)(nil),     // 64: rootfence.v1.EndSecretsRequest
-	(*apiv1.SetServiceRequest)(nil),     // 65: rootfence.v1.SetServiceRequest
-	(*apiv1.Standby)(nil),               // 66: rootfence.v1.Standby
-	(*apiv1.AuditEvent)(nil),            // 67: rootfence.v1.AuditEvent
-	(*Scrub)(nil),                       // 68: rootfence.internal.v1.Scrub
-	(*apiv1.NodeStatus)(nil),            // 69: rootfence.v1.NodeStatus
-	(*apiv1.GetTopRequest)(nil),         // 70: rootfence.v1.GetTopRequest
-	(*apiv1.Top)(nil),                   // 71: rootfence.v1.Top
-	(*UncheckedEvent)(nil),              // 72: rootfence.internal.v1.UncheckedEvent
+	(*apiv1.TokenTrace)(nil),            // 40: rootfence.v1.TokenTrace
+	(*apiv1.NoteSecretsRequest)(nil),    // 41: rootfence.v1.NoteSecretsRequest
+	(*apiv1.ProxySettings)(nil),         // 42: rootfence.v1.ProxySettings
+	(*apiv1.Key)(nil),                   // 43: rootfence.v1.Key
+	(*apiv1.AddNodeRequest)(nil),        // 44: rootfence.v1.AddNodeRequest
+	(*apiv1.MoveReplicaRequest)(nil),    // 45: rootfence.v1.MoveReplicaRequest
+	(*apiv1.ReplaceNodeRequest)(nil),    // 46: rootfence.v1.ReplaceNodeRequest
+	(*apiv1.RemoveNodeRequest)(nil),     // 47: rootfence.v1.RemoveNodeRequest
+	(*apiv1.AddServiceRequest)(nil),     // 48: rootfence.v1.AddServiceRequest
+	(*apiv1.SetAddressRequest)(nil),     // 49: rootfence.v1.SetAddressRequest
+	(*apiv1.SetRepairRequest)(nil),      // 50: rootfence.v1.SetRepairRequest
+	(*apiv1.SetLeaderZonesRequest)(nil), // 51: rootfence.v1.SetLeaderZonesRequest
+	(*apiv1.RetireSecretsRequest)(nil),  // 52: rootfence.v1.RetireSecretsRequest
+	(*apiv1.RegisterKeysRequest)(nil),   // 53: rootfence.v1.RegisterKeysRequest
+	(*apiv1.RevokeKeyRequest)(nil),      // 54: rootfence.v1.RevokeKeyRequest
+	(*apiv1.DeclareRequest)(nil),        // 55: rootfence.v1.DeclareRequest
+	(*apiv1.GrowServiceRequest)(nil),    // 56: rootfence.v1.GrowServiceRequest
+	(*apiv1.RemoveServiceRequest)(nil),  // 57: rootfence.v1.RemoveServiceRequest
+	(*apiv1.SetWebhookRequest)(nil),     // 58: rootfence.v1.SetWebhookRequest
+	(*apiv1.RemoveWebhookRequest)(nil),  // 59: rootfence.v1.RemoveWebhookRequest
+	(*apiv1.SetProviderRequest)(nil),    // 60: rootfence.v1.SetProviderRequest
+	(*apiv1.RemoveProviderRequest)(nil), // 61: rootfence.v1.RemoveProviderRequest
+	(*apiv1.SetTrustRequest)(nil),       // 62: rootfence.v1.SetTrustRequest
+	(*apiv1.RemoveTrustRequest)(nil),    // 63: rootfence.v1.RemoveTrustRequest
+	(*apiv1.ObserveRequest)(nil),        // 64: rootfence.v1.ObserveRequest
+	(*apiv1.EndSecretsRequest)(nil),     // 65: rootfence.v1.EndSecretsRequest
+	(*apiv1.SetServiceRequest)(nil),     // 66: rootfence.v1.SetServiceRequest
+	(*apiv1.Standby)(nil),               // 67: rootfence.v1.Standby
+	(*apiv1.AuditEvent)(nil),            // 68: rootfence.v1.AuditEvent
+	(*Scrub)(nil),                       // 69: rootfence.internal.v1.Scrub
+	(*apiv1.NodeStatus)(nil),            // 70: rootfence.v1.NodeStatus
+	(*apiv1.GetTopRequest)(nil),         // 71: rootfence.v1.GetTopRequest
+	(*apiv1.Top)(nil),                   // 72: rootfence.v1.Top
+	(*UncheckedEvent)(nil),              // 73: rootfence.internal.v1.UncheckedEvent
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	33, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
@@ -2899,66 +2900,67 @@ var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	38, // 12: rootfence.internal.v1.ControlState.trusts:type_name -> rootfence.v1.Trust
 	39, // 13: rootfence.internal.v1.ControlState.suspensions:type_name -> rootfence.internal.v1.ServiceSuspensionsRecord
 	8,  // 14: rootfence.internal.v1.UpstreamSecrets.access_tokens:type_name -> rootfence.internal.v1.AccessToken
-	40, // 15: rootfence.internal.v1.NoteSecrets.request:type_name -> rootfence.v1.NoteSecretsRequest
-	11, // 16: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
-	12, // 17: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
-	41, // 18: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
-	42, // 19: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
-	2,  // 20: rootfence.internal.v1.WatchControl.edge:type_name -> rootfence.internal.v1.EdgeHolder
-	43, // 21: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
-	44, // 22: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
-	45, // 23: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
-	46, // 24: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
-	47, // 25: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
-	48, // 26: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
-	49, // 27: rootfence.internal.v1.ChangeControl.set_repair:type_name -> rootfence.v1.SetRepairRequest
-	50, // 28: rootfence.internal.v1.ChangeControl.set_leader_zones:type_name -> rootfence.v1.SetLeaderZonesRequest
-	51, // 29: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
-	52, // 30: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
-	15, // 31: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
-	53, // 32: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
-	54, // 33: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
-	55, // 34: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
-	56, // 35: rootfence.internal.v1.ChangeControl.remove_service:type_name -> rootfence.v1.RemoveServiceRequest
-	57, // 36: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
-	58, // 37: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
-	59, // 38: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
-	60, // 39: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
-	61, // 40: rootfence.internal.v1.ChangeControl.set_trust:type_name -> rootfence.v1.SetTrustRequest
-	62, // 41: rootfence.internal.v1.ChangeControl.remove_trust:type_name -> rootfence.v1.RemoveTrustRequest
-	63, // 42: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
-	64, // 43: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
-	65, // 44: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
-	5,  // 45: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
-	41, // 46: rootfence.internal.v1.ChangeControl.tried:type_name -> rootfence.v1.ProxySettings
-	18, // 47: rootfence.internal.v1.ChangeControl.operator:type_name -> rootfence.internal.v1.VerifiedOperator
-	38, // 48: rootfence.internal.v1.VerifiedOperator.trust:type_name -> rootfence.v1.Trust
-	22, // 49: rootfence.internal.v1.Repair.moves:type_name -> rootfence.internal.v1.RepairMove
-	21, // 50: rootfence.internal.v1.Repair.standbys:type_name -> rootfence.internal.v1.SetStandbys
-	66, // 51: rootfence.internal.v1.SetStandbys.standbys:type_name -> rootfence.v1.Standby
-	0,  // 52: rootfence.internal.v1.RepairMove.kind:type_name -> rootfence.internal.v1.RepairMove.Kind
-	67, // 53: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
-	1,  // 54: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
-	67, // 55: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
-	68, // 56: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
-	67, // 57: rootfence.internal.v1.ControlEntry.moves:type_name -> rootfence.v1.AuditEvent
-	1,  // 58: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	69, // 59: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	14, // 60: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	30, // 61: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
-	13, // 62: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
-	29, // 63: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
-	28, // 64: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
-	27, // 65: rootfence.internal.v1.Probe.drain:type_name -> rootfence.internal.v1.Drain
-	70, // 66: rootfence.internal.v1.Probe.top_request:type_name -> rootfence.v1.GetTopRequest
-	71, // 67: rootfence.internal.v1.Probe.top:type_name -> rootfence.v1.Top
-	72, // 68: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
-	32, // 69: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	40, // 15: rootfence.internal.v1.AccessToken.trace:type_name -> rootfence.v1.TokenTrace
+	41, // 16: rootfence.internal.v1.NoteSecrets.request:type_name -> rootfence.v1.NoteSecretsRequest
+	11, // 17: rootfence.internal.v1.ConfiguredProxy.first:type_name -> rootfence.internal.v1.FirstUpstream
+	12, // 18: rootfence.internal.v1.ConfiguredProxy.headers:type_name -> rootfence.internal.v1.ConfiguredHeaders
+	42, // 19: rootfence.internal.v1.ServiceSettings.settings:type_name -> rootfence.v1.ProxySettings
+	43, // 20: rootfence.internal.v1.StoredKey.key:type_name -> rootfence.v1.Key
+	2,  // 21: rootfence.internal.v1.WatchControl.edge:type_name -> rootfence.internal.v1.EdgeHolder
+	44, // 22: rootfence.internal.v1.ChangeControl.add_node:type_name -> rootfence.v1.AddNodeRequest
+	45, // 23: rootfence.internal.v1.ChangeControl.move_replica:type_name -> rootfence.v1.MoveReplicaRequest
+	46, // 24: rootfence.internal.v1.ChangeControl.replace_node:type_name -> rootfence.v1.ReplaceNodeRequest
+	47, // 25: rootfence.internal.v1.ChangeControl.remove_node:type_name -> rootfence.v1.RemoveNodeRequest
+	48, // 26: rootfence.internal.v1.ChangeControl.add_service:type_name -> rootfence.v1.AddServiceRequest
+	49, // 27: rootfence.internal.v1.ChangeControl.set_address:type_name -> rootfence.v1.SetAddressRequest
+	50, // 28: rootfence.internal.v1.ChangeControl.set_repair:type_name -> rootfence.v1.SetRepairRequest
+	51, // 29: rootfence.internal.v1.ChangeControl.set_leader_zones:type_name -> rootfence.v1.SetLeaderZonesRequest
+	52, // 30: rootfence.internal.v1.ChangeControl.retire_secrets:type_name -> rootfence.v1.RetireSecretsRequest
+	53, // 31: rootfence.internal.v1.ChangeControl.register_keys:type_name -> rootfence.v1.RegisterKeysRequest
+	15, // 32: rootfence.internal.v1.ChangeControl.create_key:type_name -> rootfence.internal.v1.StoredKey
+	54, // 33: rootfence.internal.v1.ChangeControl.revoke_key:type_name -> rootfence.v1.RevokeKeyRequest
+	55, // 34: rootfence.internal.v1.ChangeControl.declare:type_name -> rootfence.v1.DeclareRequest
+	56, // 35: rootfence.internal.v1.ChangeControl.grow_service:type_name -> rootfence.v1.GrowServiceRequest
+	57, // 36: rootfence.internal.v1.ChangeControl.remove_service:type_name -> rootfence.v1.RemoveServiceRequest
+	58, // 37: rootfence.internal.v1.ChangeControl.set_webhook:type_name -> rootfence.v1.SetWebhookRequest
+	59, // 38: rootfence.internal.v1.ChangeControl.remove_webhook:type_name -> rootfence.v1.RemoveWebhookRequest
+	60, // 39: rootfence.internal.v1.ChangeControl.set_provider:type_name -> rootfence.v1.SetProviderRequest
+	61, // 40: rootfence.internal.v1.ChangeControl.remove_provider:type_name -> rootfence.v1.RemoveProviderRequest
+	62, // 41: rootfence.internal.v1.ChangeControl.set_trust:type_name -> rootfence.v1.SetTrustRequest
+	63, // 42: rootfence.internal.v1.ChangeControl.remove_trust:type_name -> rootfence.v1.RemoveTrustRequest
+	64, // 43: rootfence.internal.v1.ChangeControl.observe:type_name -> rootfence.v1.ObserveRequest
+	65, // 44: rootfence.internal.v1.ChangeControl.end_secrets:type_name -> rootfence.v1.EndSecretsRequest
+	66, // 45: rootfence.internal.v1.ChangeControl.set_service:type_name -> rootfence.v1.SetServiceRequest
+	5,  // 46: rootfence.internal.v1.ChangeControl.hold:type_name -> rootfence.internal.v1.ServiceHold
+	42, // 47: rootfence.internal.v1.ChangeControl.tried:type_name -> rootfence.v1.ProxySettings
+	18, // 48: rootfence.internal.v1.ChangeControl.operator:type_name -> rootfence.internal.v1.VerifiedOperator
+	38, // 49: rootfence.internal.v1.VerifiedOperator.trust:type_name -> rootfence.v1.Trust
+	22, // 50: rootfence.internal.v1.Repair.moves:type_name -> rootfence.internal.v1.RepairMove
+	21, // 51: rootfence.internal.v1.Repair.standbys:type_name -> rootfence.internal.v1.SetStandbys
+	67, // 52: rootfence.internal.v1.SetStandbys.standbys:type_name -> rootfence.v1.Standby
+	0,  // 53: rootfence.internal.v1.RepairMove.kind:type_name -> rootfence.internal.v1.RepairMove.Kind
+	68, // 54: rootfence.internal.v1.RecordEvent.event:type_name -> rootfence.v1.AuditEvent
+	1,  // 55: rootfence.internal.v1.ControlEntry.state:type_name -> rootfence.internal.v1.ControlState
+	68, // 56: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
+	69, // 57: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
+	68, // 58: rootfence.internal.v1.ControlEntry.moves:type_name -> rootfence.v1.AuditEvent
+	1,  // 59: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	70, // 60: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	14, // 61: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
+	30, // 62: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	13, // 63: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
+	29, // 64: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
+	28, // 65: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
+	27, // 66: rootfence.internal.v1.Probe.drain:type_name -> rootfence.internal.v1.Drain
+	71, // 67: rootfence.internal.v1.Probe.top_request:type_name -> rootfence.v1.GetTopRequest
+	72, // 68: rootfence.internal.v1.Probe.top:type_name -> rootfence.v1.Top
+	73, // 69: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
+	32, // 70: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }

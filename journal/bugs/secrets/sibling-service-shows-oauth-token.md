@@ -6,13 +6,18 @@ Status: fixed in part.
 
 **Cause.** Notes, witnesses and the record all go by service.
 
-**Fix.** From cluster version 7 each recorded token has a fingerprint of its token URL, client id, audience and the upstream's address. A proxy gets the fingerprints of other services' tokens of its client, and withholds an answer that has one of those tokens.
-Sharing the tokens was the other choice. It fails where the two services have no process in common.
+**Fix.** From cluster version 7 each recorded token has a *trace*: its length, its punctuation, and a hash of 16 bits of its last 8 bytes. A proxy that uses OAuth gets the traces and fingerprints of every other service's valid tokens.
+It hashes the 8 bytes at each offset of an answer. Where a trace fits, the fingerprint decides, and the answer is withheld. It searches again after undoing escapes, line breaks and base64.
+Only while a token without a trace is valid, as one from release 0.6.0 is, does a proxy still withhold text that resembles its own token.
 
-**What failed.** We first refused the second service's token, which [stopped it at the upgrade](upgrade-stops-service-with-shared-client.md). That refusal had no effect while it was `INVALID`, which `Guard.NoteSecrets` takes for the answer of a node of version 5.
+**Cost.** Where several services use OAuth, each new token waits a second for its first use, and their answers take longer to search. A trace tells other services' proxies a token's length, its punctuation and 16 bits about the rest.
 
-**Base64.** A fingerprint finds only an exact copy, so the proxy also decodes each long word, from each of the four places where base64 could begin in it.
+**What failed.**
 
-**Still open.** The proxy tries only the length of its own token, so a longer one shows, as test/cases/leads/sibling-service-shows-longer-token.py expects. So does an escaped or wrapped one, and a bare token of another client or address.
+- Refusing the second service's token [stopped it at the upgrade](upgrade-stops-service-with-shared-client.md).
+- Hashing every run of the length of the proxy's own token [missed other lengths](shared-clients-longer-token-shows.md), [was slow](shared-client-slows-large-answers.md) and [needed a token of its own](renewal-uncovers-siblings-token.md).
+- Sharing the tokens themselves was not built. It fails where the two services have no process in common, and gives each edge every service's credentials.
 
-**Tests.** `TestServicesThatShareAnOAuthClientHearOfEachOthersTokens` in internal/core/control, test/cases/leads/sibling-service-shows-oauth-token.py and test/cases/leads/sibling-service-shows-encoded-token.py.
+**Still open.** A service without OAuth does not ask the control group before its answers, so that it outlasts that group's outage. It therefore has no traces, as test/cases/leads/fixed-key-service-shows-siblings-token.py shows.
+
+**Tests.** `TestServicesHearOfEachOthersValidTokens`, `TestATracedTokenIsFoundWhateverItsShapeAndSpelling`, and the cases in test/cases/leads whose names begin with `sibling-service-shows`.

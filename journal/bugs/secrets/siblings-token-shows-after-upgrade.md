@@ -8,7 +8,7 @@ Status: fixed.
 
 **Fix.** The control group says whether another service has recorded a token. Unless it says that none has, the proxy withholds an answer with text like its own token. A proxy's first token then waits until the others must have asked again.
 
-**Cost.** In a cluster with several OAuth services, and under a control leader of 0.6.0, answers that 0.6.0 overwrote are withheld.
+**Cost.** Answers that 0.6.0 overwrote are withheld. [Traces](sibling-service-shows-oauth-token.md) have since limited this guess to the time of an upgrade.
 
 **Rejected.** Guessing at every service would withhold honest answers where no other token exists.
 

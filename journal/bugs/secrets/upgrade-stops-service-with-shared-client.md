@@ -8,8 +8,8 @@ Status: fixed.
 
 **Fix.** The refusal is removed. The control group gives each service the fingerprints of the other's tokens, and the proxy withholds an answer that has one of those tokens.
 
-**Cost.** With a shared client, each new token waits a second, and the proxy hashes the long words of every answer.
+**Cost.** Each new token waits a second, and the proxy searches every answer for the others.
 
 **Rejected.** Withholding every word of a token's length would stop an API whose ids look like its tokens.
 
-**Test.** [The case](../../../test/cases/proxy/upgrade-stops-service-with-shared-client.py), and `TestServicesThatShareAnOAuthClientHearOfEachOthersTokens`.
+**Test.** [The case](../../../test/cases/proxy/upgrade-stops-service-with-shared-client.py), and `TestServicesHearOfEachOthersValidTokens`.

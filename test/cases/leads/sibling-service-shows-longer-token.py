@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Two services share an OAuth client, whose tokens differ in length, and their API quotes them."""
 
 import runpy

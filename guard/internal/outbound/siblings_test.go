@@ -1,0 +1,61 @@
+package outbound
+
+import (
+	"encoding/base64"
+	"errors"
+	"net/url"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+func recordOf(tokens ...string) (record []*apiv1.SiblingToken) {
+	for _, token := range tokens {
+		record = append(record, &apiv1.SiblingToken{Fingerprint: fingerprintOfToken(token), Trace: traceOf(token)})
+	}
+	return record
+}
+
+func TestATracedTokenIsFoundWhateverItsShapeAndSpelling(t *testing.T) {
+	const own = "4eC39HqLyjWDarjt"
+	tokens := []string{"Zr9Lx4Vb8Nc3Jd7Q5f1c0de2", "00D5!AQ/x+Vb8|Nc3Jd7Q==", "eyJraWQiOiIyIn0.eyJhIjoxfQ.c2ln-_bmVk"}
+	answer := &apiv1.NoteSecretsResponse{SiblingTokens: recordOf(append(tokens, own)...), SiblingsAreTraced: true}
+	s := &Secrets{token: own, siblings: siblingsIn(answer), subscription: &subscription{}}
+	s.subscription.isDormant.Store(true)
+	c := must.Get(s.credential(nil))
+	pass := func(text string) (string, error) {
+		var got strings.Builder
+		err := c.CopyMasked(&got, iotest.OneByteReader(strings.NewReader(text)), make([]byte, c.LongestSecret()+1))
+		return got.String(), err
+	}
+	for _, token := range tokens {
+		encoded := base64.StdEncoding.EncodeToString([]byte("Bearer " + token))
+		for _, spelling := range []string{
+			token, "x" + token + "x", url.QueryEscape(url.QueryEscape(token)),
+			strings.NewReplacer("/", `\\\/`, "+", `\u002B`, "!", "&#33;").Replace(token),
+			encoded, "x" + base64.RawURLEncoding.EncodeToString([]byte(token)), url.QueryEscape(encoded),
+			encoded[:20] + "\r\n  " + encoded[20:], encoded[:20] + `\n` + encoded[20:],
+		} {
+			if got, err := pass(`["` + spelling + `"]`); !errors.Is(err, errSiblingsToken) || got != `["` {
+				t.Errorf("%q passed as %q, with %v", spelling, got, err)
+			}
+		}
+		data := "Bearer x" + token[1:] + ` 100% & \`
+		if got, err := pass(own + " " + data); err != nil || got != "**************** "+data {
+			t.Errorf("%q passed as %q, with %v", data, got, err)
+		}
+	}
+}
+
+func TestAnUntracedTokenIsDoubtedWhileTheProxyHasNoToken(t *testing.T) {
+	s := &Secrets{
+		file: file{settings: map[string]string{oauthURL: "https://login.example"}}, lastToken: "4eC39HqLyjWDarjt",
+		siblings: siblingsIn(&apiv1.NoteSecretsResponse{}),
+	}
+	if err := must.Get(s.credential(nil)).MaskSecrets([]byte("Bearer Zr9Lx4Vb8Nc3Jd7Q")); err == nil {
+		t.Error("the answer passed")
+	}
+}
