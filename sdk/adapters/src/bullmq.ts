@@ -15,7 +15,8 @@ export function fencedQueue<Q extends Adding>(queue: Q): Q {
     for (const job of jobs) carried.push(await withCarrier(current(), queue.qualifiedName, job));
     const added = await store(carried);
     await Promise.all(carried.map((job) => finishIfDropped(current(), queue, job)));
-    for (const job of added) keepToken(job, job.data.rootfence);
+    // What BullMQ returns for a dropped duplicate has the queued job's id, but the duplicate's token.
+    for (const job of added) keepToken(job, () => storedToken(queue, job.id ?? ""));
     return added;
   }
   const addEach = (jobs: NewJob[]) => Promise.all(jobs.map(({ name, data, opts }) => add(name, data, opts)));
@@ -33,11 +34,13 @@ export function fencedProcessor<Data, Result, Name extends string>(
     // The processor may send its data on, so the token is taken out.
     const { rootfence, ...data } = (job.data ?? {}) as { rootfence?: string };
     job.data = data as Data;
-    keepToken(job, rootfence);
+    keepToken(job, async () => rootfence);
     // Each new beginning counts towards that limit, so under it a suspended job waits in its worker.
     const limit = (Reflect.get(job, "queue")?.opts as WorkerOptions | undefined)?.maxStartedAttempts;
     // A rate limit or a delay makes a job begin again, though BullMQ counts no failed attempt.
-    const isRetry = job.attemptsStarted > 1;
+    // A retry by hand may reset either count of attempts, but it leaves the failures' stack traces.
+    const isRetry =
+      job.attemptsStarted > 1 || Boolean(job.attemptsMade || job.stalledCounter || job.stacktrace?.length);
     const attempt = { whenSuspended: limit ? "wait" : "yield", isRetry } as const;
     try {
       return await runs.runJob(rootfence, () => process(job, lock, signal), attempt);
@@ -51,12 +54,16 @@ export function fencedProcessor<Data, Result, Name extends string>(
   };
 }
 
-function keepToken(job: Job, rootfence: string | undefined): void {
+function keepToken(job: Job, token: () => Promise<string | undefined>): void {
   const updateData = job.updateData.bind(job);
   job.updateData = async (next) => {
-    await updateData({ ...next, rootfence });
+    await updateData({ ...next, rootfence: await token() });
     job.data = next;
   };
+}
+
+async function storedToken(queue: Adding, id: string): Promise<string | undefined> {
+  return (await queue.getJob(id))?.data?.rootfence;
 }
 
 async function withCarrier(work: Work, queue: string, job: NewJob): Promise<NewJob> {
@@ -79,7 +86,7 @@ async function finishIfDropped(work: Work, queue: Adding, { data, opts }: NewJob
   // With keepLastIfActive, BullMQ keeps the data aside and makes the job later.
   if (!opts?.jobId || opts.deduplication?.keepLastIfActive || !data?.rootfence) return;
   try {
-    const stored = (await queue.getJob(opts.jobId))?.data?.rootfence;
+    const stored = await storedToken(queue, opts.jobId);
     if (!stored || work.carrierOfJob(stored) !== work.carrierOfJob(data.rootfence)) await work.dropJob(data.rootfence);
   } catch (error) {
     // The add has succeeded, and must not be repeated for want of a mark.

@@ -43,6 +43,13 @@ export function fenced<Context, Output extends AgentOutputType>(agent: Agent<Con
   return agent;
 }
 
+/** Copies a frozen tool that `stepChecks` would change. The SDK keeps some of a tool's parts in hidden properties. */
+function changeable<Context>(tool: Tool<Context>): Tool<Context> {
+  if (tool.type !== "function" || !Object.isFrozen(tool)) return tool;
+  const parts = { ...Object.getOwnPropertyDescriptors(tool), ...Object.getOwnPropertyDescriptors({ ...tool }) };
+  return Object.create(Object.getPrototypeOf(tool), parts);
+}
+
 /** Has the checks that come before a call of the tool run as that call's. For other agents they do as before. */
 function stepChecks<Context>(tool: Tool<Context>): void {
   if (tool.type !== "function" || checked.has(tool)) return;
@@ -68,7 +75,7 @@ function gateModel<Context, Output extends AgentOutputType>(agent: SomeAgent, as
   };
   const getAllTools = asked.getAllTools.bind(asked);
   asked.getAllTools = async (...args) => {
-    const tools = (await getAllTools(...args)).map((tool) => (Object.isFrozen(tool) ? { ...tool } : tool));
+    const tools = (await getAllTools(...args)).map(changeable);
     for (const tool of tools) stepChecks(tool);
     return tools;
   };

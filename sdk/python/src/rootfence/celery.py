@@ -2,8 +2,9 @@
 
 import base64
 import hmac
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from copy import deepcopy
+from functools import wraps
 from typing import Any
 from weakref import WeakSet
 
@@ -216,9 +217,6 @@ def _with_carriers(canvas: Mapping[str, Any]) -> tuple[dict[str, Any], bool]:
     # Celery gives every application a twin of each task, with that application's base class.
     task = getattr(canvas, "_type", None) or _fenced_named(canvas["task"])
     if isinstance(task, _FencedTask):
-        if work := entered_work():
-            # Celery swallows a signal's error, and would send the plain task at each beginning of a suspended job.
-            work.branch.tree.when_suspended = "wait"
         return {**canvas, "options": task._with_carrier(options)}, True
     links = {"link": _each_with_carriers(options["link"])} if options.get("link") else {}
     return {**canvas, "options": {**options, **links}}, False
@@ -238,18 +236,26 @@ def _each_with_carriers(canvases: Any) -> list[dict[str, Any]]:
     return [_with_carriers(canvas)[0] for canvas in ([canvases] if isinstance(canvases, Mapping) else canvases)]
 
 
-def _pass_over_plain_task(sender: str, body: object, headers: Mapping[str, object], **_: object) -> None:
+def _pass_over_plain_task(name: str, options: dict[str, Any]) -> None:
     """A plain task has no token, so the fenced tasks that follow it get their carriers when it is sent."""
     previous = current_app.current_worker_task
     has_token = entered_work() or (isinstance(previous, _FencedTask) and _sealed(previous.request))
-    if not has_token or not isinstance(body, tuple) or (_HEADER in headers and _fenced_named(sender)):
+    if not has_token or (_HEADER in (options.get("headers") or {}) and _fenced_named(name)):
         return
-    later = body[2]
-    if later["callbacks"]:
-        later["callbacks"] = _each_with_carriers(later["callbacks"])
-    if later["chain"]:
+    if options.get("link"):
+        options["link"] = _each_with_carriers(options["link"])
+    if options.get("chain"):
         # A message lists its chain from the end.
-        later["chain"] = _chain_with_carriers(later["chain"][::-1])[0][::-1]
+        options["chain"] = _chain_with_carriers(options["chain"][::-1])[0][::-1]
+
+
+def _passing_over(send_task: Callable[..., Any]) -> Callable[..., Any]:
+    @wraps(send_task)
+    def send(app: Celery, name: str, *args: Any, **options: Any) -> Any:
+        _pass_over_plain_task(name, options)
+        return send_task(app, name, *args, **options)
+
+    return send
 
 
 def _complete(sender: Task, state: str, **_: object) -> None:
@@ -258,5 +264,6 @@ def _complete(sender: Task, state: str, **_: object) -> None:
         work.branch.complete()
 
 
-signals.before_task_publish.connect(_pass_over_plain_task)
+# Celery only logs a signal's errors, so with `before_task_publish` a failed spawn would not reach the sender.
+Celery.send_task = _passing_over(Celery.send_task)
 signals.task_postrun.connect(_complete)

@@ -1,0 +1,46 @@
+# mark: open
+"""A BullMQ job that keeps no stack traces fails after an order, and is retried with both of its counts reset.
+Asked anew, its model puts another order before that one.
+
+The control keeps a stack trace.
+"""
+
+from rig import main, until
+
+DRIVER = """
+import { generateText, stepCountIs, tool } from "ai";
+import { Queue, Worker } from "bullmq";
+import { fenced } from "rootfence/ai";
+import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
+import { z } from "zod";
+import { aiModel, connection, control, inRun, order, report, runs } from "./shared.mjs";
+
+const queue = fencedQueue(new Queue("orders", { connection }));
+let retried = false;
+const model = await aiModel((results) => {
+  if (results && !retried) throw new Error("the model is down");
+  return results ? [] : (retried ? ["milk", "tea"] : ["tea"]).map((item) => ["buy", { item }]);
+});
+const tools = { buy: tool({ inputSchema: z.object({ item: z.string() }), execute: ({ item }) => order(item) }) };
+async function shop() {
+  await fenced("buyer", generateText)({ model, tools, prompt: "shop", stopWhen: stepCountIs(5), telemetry: { isEnabled: false } });
+}
+await inRun(() => queue.add("shop", {}, { stackTraceLimit: control ? 1 : 0 }));
+new Worker("orders", fencedProcessor(runs, shop), { connection })
+  .on("completed", () => report("completed"))
+  .on("failed", (job, error) => {
+    if (retried) return report(`failed with ${error.message.split(":")[0]}`);
+    retried = true;
+    return job.retry("failed", { resetAttemptsStarted: true, resetAttemptsMade: true });
+  });
+"""
+
+
+def play(rig):
+    rig.redis()
+    rig.javascript(DRIVER, TOKEN=rig.root("a"))
+    until("the job ended", lambda: rig.events)
+    return rig.orders.count("tea") != 1, f"the job {rig.events[0]}, and the API has {rig.orders}"
+
+
+main(play)
