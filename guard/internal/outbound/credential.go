@@ -87,7 +87,7 @@ func (s *Secrets) credential(user *url.Userinfo, inURL ...entry) (*Credential, e
 	for _, e := range s.former {
 		switch {
 		case c.public[e.name], s.file.markOf(e.value) == public, s.file.markOf(e.text()) == public:
-		case slices.Contains(inURL, e):
+		case slices.Contains(inURL, e), e == standIn:
 		case e.kind == secret && !s.isCutOff(e):
 			// The owner may have called a part public, such as Basic's password.
 			isPublic := func(part string) bool { return len(part) < minSecret && s.file.markOf(part) == public }

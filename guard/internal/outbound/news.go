@@ -100,7 +100,11 @@ func (s *subscription) catchUp() error {
 		if tries == newsTries {
 			return errNoNews
 		}
-		<-s.ask()
+		asking := s.ask()
+		if s.hasFailed.Load() && s.keeper.recordIsEmpty() {
+			return nil
+		}
+		<-asking
 	}
 	if age() >= newsLife/2 {
 		s.ask()

@@ -157,7 +157,13 @@ func (e entry) text() string {
 }
 
 // inUse returns the secrets that are sent with a file.
-func (k *Keeper) inUse(f file) []entry { return k.recordable(f.sent(), k.inURL) }
+func (k *Keeper) inUse(f file) []entry {
+	sent := k.recordable(f.sent(), k.inURL)
+	if len(sent) == 0 && !k.isEndpoint && len(f.sent())+len(k.inURL) > 0 {
+		return k.recordable([]entry{standIn})
+	}
+	return sent
+}
 
 func (k *Keeper) hasUnrecorded(f file) bool { return k.register.lacksAny(k.inUse(f)) }
 
@@ -296,6 +302,9 @@ func (r *register) request(inUse, former, open []entry, version topology.Version
 		}
 		return all
 	}
+	if version >= topology.SeventhVersion {
+		open = append(slices.Clip(open), standIn)
+	}
 	request := &apiv1.NoteSecretsRequest{
 		Salt: r.salt, InUse: of(inUse), Public: of(open), Former: of(former),
 		OffersDoubtful: version >= topology.SeventhVersion,
@@ -311,5 +320,8 @@ func (r *register) request(inUse, former, open []entry, version topology.Version
 // fingerprint is slow, since a secret may be a password. Clusters store these, so it must never change.
 func fingerprint(text string, salt []byte) []byte {
 	const passes, kibibytes, size = 2, 19 << 10, 16
+	if text == standIn.value {
+		return []byte(text[:size])
+	}
 	return argon2.IDKey([]byte(text), salt, passes, kibibytes, 1, size)
 }

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A service in observe mode has never had a credential. A caller without a token has a write under way at an edge, when two
 of the three sinks are paused. --control pauses none."""
 
