@@ -1,6 +1,6 @@
 # A worker's live token in its permit's operation, holder or reference reaches auditors
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** a tester of the fixes to the operator's tools.
 
@@ -18,5 +18,7 @@ Status: fixed.
 A plain mask would have made two holders one, and a shortened operation look whole. A reference's private part and the path of a proxy's job stay whole, since the proxy reads them back.
 
 **Cost.** A guard cannot read a token back from these texts.
+
+**Still open.** A JSON Web Token stays whole, as test/cases/access/permits-texts-show-jwt.py shows. Nor is a void scope or the path of a proxy's job screened.
 
 **Test.** test/cases/access/permits-texts-show-token.py, and `TestBlottedTextsKeepTheirLengthsAndStayDifferent`.
