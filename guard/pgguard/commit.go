@@ -5,10 +5,14 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/internal/base/pause"
 )
 
 // The work's deferred triggers and checks run in COMMIT, once, with the work's own role and settings, as in a plain
@@ -16,7 +20,8 @@ import (
 //
 // They thus run while the transaction has the attempt's row, and may wait for the locks of a process that is stopped.
 // So a transaction that is about to commit takes an advisory lock that names its attempt. A resolver that cannot get
-// the row cancels the COMMIT of whoever has that lock and waits for another. Only the row decides the outcome.
+// the row cancels the COMMIT of whoever has that lock and waits for another, or has worked for finishTimeout.
+// Only the row decides the outcome.
 
 // recordAndCommit must travel as one message.
 // Outside the attempt's timeline the column committed is null, which the table refuses.
@@ -32,13 +37,25 @@ SELECT WHERE set_config('role', current_setting('rootfence.role'), true) IS NULL
 COMMIT;
 CLOSE rootfence_%019[7]d`
 
-// cancelBlockedCommit follows a voidUnlessFound that timed out. A role may cancel the sessions that it has logged in.
-// A commit that waits for a standby has no lock to wait for, and so is left alone.
-const cancelBlockedCommit = `ROLLBACK; BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL ROLE NONE;
-SELECT WHERE EXISTS (SELECT FROM (
-	SELECT pid FROM pg_catalog.pg_locks GROUP BY pid HAVING bool_or(NOT granted)
-		AND bool_or(granted AND locktype = 'advisory' AND objsubid = 1 AND (classid::bigint << 32 | objid::bigint) = %d)
-	OFFSET 0) AS blocked WHERE pg_catalog.pg_cancel_backend(pid));
+// committers has the session that is in an attempt's COMMIT. Its argument is the key of the attempt's lock.
+// A session is working unless it waits for a lock, a standby or its client.
+// A role may see and cancel the sessions that it has logged in.
+const committers = `(SELECT pid, blocked, query_start, NOT blocked AND state = 'active'
+		AND wait_event IS DISTINCT FROM 'SyncRep' AND wait_event_type IS DISTINCT FROM 'Client' AS working
+	FROM (SELECT pid, bool_or(NOT granted) AS blocked FROM pg_catalog.pg_locks GROUP BY pid HAVING
+		bool_or(granted AND locktype = 'advisory' AND objsubid = 1 AND (classid::bigint << 32 | objid::bigint) = %d)
+	) AS holders LEFT JOIN pg_catalog.pg_stat_get_activity(NULL) USING (pid)) AS committers`
+
+const beginAsLogin = `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL ROLE NONE;`
+
+const findWorkingCommit = beginAsLogin + `SELECT FROM ` + committers + ` WHERE working; COMMIT`
+
+// cancelBlockedCommit follows a voidUnlessFound that timed out. Its second argument is finishTimeout in seconds.
+// A commit that waits for a standby is left alone.
+const cancelBlockedCommit = `ROLLBACK; ` + beginAsLogin + `
+SELECT WHERE EXISTS (SELECT FROM (SELECT pid FROM ` + committers + `
+	WHERE blocked OR working AND query_start < pg_catalog.now() - interval '%d s'
+	OFFSET 0) AS slow WHERE pg_catalog.pg_cancel_backend(pid));
 COMMIT`
 
 // lockOf returns the key of an attempt's advisory lock.
@@ -49,14 +66,40 @@ func lockOf(attempt string) uint64 {
 
 // commit writes the attempt's row and commits. After an error, only the table knows whether it did.
 func (db *DB) commit(ctx context.Context, conn *pgconn.PgConn, attempt guard.Attempt, result guard.Result) error {
+	ctx, stop := db.whileCommitting(ctx, attempt.ID)
+	defer stop()
 	return commitDurably(ctx, conn, fmt.Sprintf(recordAndCommit, textLiteral(db.session.role),
 		textLiteral(attempt.ID), textLiteral(db.service), textLiteral(timelineOf(attempt.VoidScope)),
 		bytesLiteral([]byte(result.ExternalRef)), bytesLiteral(result.Body), lockOf(attempt.ID)))
 }
 
-// cancelCommit rolls the attempt's transaction back if its COMMIT waits for a lock.
+// whileCommitting returns the context for a COMMIT. It lasts for finishTimeout, and for as long again whenever the
+// caller still waits and the server is seen to work. Silence alone may be a lost reply.
+func (db *DB) whileCommitting(caller context.Context, attempt string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(caller))
+	go pause.Every(ctx, finishTimeout, func() {
+		if caller.Err() != nil || !db.isCommitting(ctx, attempt) {
+			cancel()
+		}
+	})
+	return ctx, cancel
+}
+
+func (db *DB) isCommitting(ctx context.Context, attempt string) (found bool) {
+	ctx, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	err := db.reserved.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		results, err := conn.Conn().PgConn().Exec(ctx, fmt.Sprintf(findWorkingCommit, lockOf(attempt))).ReadAll()
+		found = slices.ContainsFunc(results, func(r *pgconn.Result) bool { return r.CommandTag.RowsAffected() > 0 })
+		return err
+	})
+	return found && err == nil
+}
+
+// cancelCommit rolls the attempt's transaction back if its COMMIT waits for a lock, or is slow.
 func cancelCommit(ctx context.Context, conn *pgconn.PgConn, attempt string) error {
-	if _, err := conn.Exec(ctx, fmt.Sprintf(cancelBlockedCommit, lockOf(attempt))).ReadAll(); err != nil {
+	cancel := fmt.Sprintf(cancelBlockedCommit, lockOf(attempt), finishTimeout/time.Second)
+	if _, err := conn.Exec(ctx, cancel).ReadAll(); err != nil {
 		return fmt.Errorf("cannot cancel its COMMIT, which may wait for another transaction's lock; "+
 			"end that transaction, or run a process that logs in with the holder's role: %w", err)
 	}

@@ -107,13 +107,10 @@ func (db *DB) transact(
 	case err != nil || status == aborted:
 		return result, nil, guard.NotDone(cmp.Or(err, errSwallowed))
 	}
-	return result, finish(ctx, func(ctx context.Context) error {
-		err := db.commit(ctx, tx.Conn().PgConn(), attempt, result)
-		if err == nil {
-			_ = tx.Commit(ctx)
-		}
-		return err
-	}), nil
+	if commitErr = db.commit(ctx, tx.Conn().PgConn(), attempt, result); commitErr == nil {
+		_ = finish(ctx, tx.Commit)
+	}
+	return result, commitErr, nil
 }
 
 func beginQuery(options pgx.TxOptions) string {

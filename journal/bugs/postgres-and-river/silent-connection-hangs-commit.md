@@ -8,6 +8,6 @@ Found by a tester of the changes to the River connector and pgguard, before thei
 
 **Fix.** It has 10 s again, after which the guard asks the table.
 
-**Cost.** [The bug that the change was for](slow-commit-never-commits.md) is open again, and its entry has the whole attempt.
+**Cost.** [The bug that the change was for](slow-commit-never-commits.md) came back, and its entry has the later fix.
 
 **Test.** test/cases/connectors/silent-connection-hangs-commit.py.

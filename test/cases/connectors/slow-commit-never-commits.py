@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """pgguard must commit what a plain transaction would. A deferred trigger takes 12 s. With --control it takes 2 s."""
 
 import subprocess
