@@ -26,5 +26,5 @@ func (t *childTap) noteOverdue() {
 }
 
 func (t *childTap) noteStartEnded() {
-	t.calls.overdue = slices.DeleteFunc(t.calls.overdue, func(other *childTap) bool { return other == t })
+	t.calls.overdue = t.removeFrom(t.calls.overdue)
 }

@@ -2,6 +2,7 @@ package temporalguard
 
 import (
 	"runtime/debug"
+	"slices"
 
 	"go.temporal.io/sdk/interceptor"
 	"go.temporal.io/sdk/temporal"
@@ -67,18 +68,19 @@ type panicState int
 
 const (
 	noPanic panicState = iota
-	// panicHeld says that a coroutine has panicked, and is in spareChildren.
+	// panicHeld says that a coroutine has panicked, and is asking whether the workflow is revoked.
 	panicHeld
 	panicGoingOn
 )
 
-// sparingAtPanic runs some of the workflow's code. Its panic goes on only after spareChildren, because a worker can be
-// set to fail the workflow for it.
+// sparingAtPanic runs some of the workflow's code. A worker can be set to fail the workflow for a panic, which would
+// end its children. So a revoked workflow's panic only fails the task until they have ended. To wait for them instead
+// would record commands that mended code does not make.
 func (c *workflowCalls) sparingAtPanic(ctx workflow.Context, run func()) {
 	var caught any
 	func() {
 		defer func() {
-			if c.boundChildren == 0 || c.panic == panicGoingOn {
+			if c.panic == panicGoingOn || !c.hasRecordedChild() {
 				return
 			}
 			if caught = recover(); caught != nil {
@@ -92,9 +94,19 @@ func (c *workflowCalls) sparingAtPanic(ctx workflow.Context, run func()) {
 	}
 	// The SDK lets no coroutine wait while it unwinds.
 	if c.panic = panicHeld; c.checksAllEndings(ctx) {
-		end, _ := caught.(error)
-		c.spareChildren(ctx, end)
+		ctx, _ = workflow.NewDisconnectedContext(ctx)
+		if end, _ := caught.(error); c.closesRevoked(ctx, end) {
+			failTask(ctx, "this revoked workflow has panicked, so its task is tried again until its children end")
+		}
 	}
 	c.panic = panicGoingOn
 	panic(caught)
+}
+
+// hasRecordedChild reports whether an earlier workflow task has started one of boundChildren.
+// A task that fails starts no child, so it would wait for its own children for ever.
+func (c *workflowCalls) hasRecordedChild() bool {
+	return slices.ContainsFunc(c.boundChildren, func(child *childTap) bool {
+		return child.startTask != child.WorkflowInfo().GetCurrentHistoryLength()
+	})
 }

@@ -50,6 +50,8 @@ type lineage struct {
 	// Wait, if not 0, asks the worker not to run the activity, but to succeed once its root is no longer suspended.
 	// It counts the activity's waits.
 	Wait int `json:"wait,omitempty"`
+	// Note is the result of the activity's last wait.
+	Note string `json:"note,omitempty"`
 }
 
 type header = map[string]*commonpb.Payload

@@ -65,17 +65,19 @@ func (c *workflowCalls) spareChildren(ctx workflow.Context, end error) {
 	ctx, _ = workflow.NewDisconnectedContext(ctx)
 	c.startOverdue(ctx)
 	_ = workflow.Await(ctx, func() bool { return len(*c.cancellations)+c.unsentCancellations == 0 })
-	if c.boundChildren == 0 {
-		return
+	if len(c.boundChildren) > 0 && c.closesRevoked(ctx, end) {
+		_ = workflow.Await(ctx, func() bool { return len(c.boundChildren) == 0 })
 	}
+}
+
+// closesRevoked reports whether a workflow that is about to close with that error is revoked.
+func (c *workflowCalls) closesRevoked(ctx workflow.Context, end error) bool {
 	env, _ := environmentOf(ctx)
 	metRevoked := func() bool {
 		return saysRevoked(end) ||
 			c.metRevoked && workflow.GetVersion(ctx, asksFirstChange, workflow.DefaultVersion, 1) == 1
 	}
-	if env.GetCancellationReason() == cancelReason || c.keepsOrder(ctx) && c.isRevoked(ctx, metRevoked) {
-		_ = workflow.Await(ctx, func() bool { return c.boundChildren == 0 })
-	}
+	return env.GetCancellationReason() == cancelReason || c.keepsOrder(ctx) && c.isRevoked(ctx, metRevoked)
 }
 
 // isRevoked asks the cluster once, within this workflow task. With no answer, a workflow that has not met
@@ -90,7 +92,7 @@ func (c *workflowCalls) isRevoked(ctx workflow.Context, metRevoked func() bool) 
 	}
 	// Only release 0.5.0 has completed a task without knowing, and that must replay as it ran.
 	if revoked = metRevoked(); !revoked && !workflow.IsReplaying(ctx) {
-		failTask(ctx)
+		failTask(ctx, "rootfence did not say whether this workflow is revoked, so its task is tried again")
 	}
 	return revoked
 }
@@ -98,10 +100,10 @@ func (c *workflowCalls) isRevoked(ctx workflow.Context, metRevoked func() bool) 
 // failTask has Temporal discard this workflow task and try it again, together with any signal that has come since.
 // It makes a command that the server refuses for having no timeout, since a panic can be set to fail the workflow.
 // See journal/bugs/temporal/temporal-outage-ends-rebound-child.md.
-func failTask(ctx workflow.Context) {
+func failTask(ctx workflow.Context, why string) {
 	var refused internalbindings.ExecuteActivityParams
 	refused.TaskQueueName = workflow.GetInfo(ctx).TaskQueueName
-	refused.ActivityType.Name = "rootfence did not say whether this workflow is revoked, so its task is tried again"
+	refused.ActivityType.Name = why
 	env, _ := environmentOf(ctx)
 	env.ExecuteActivity(refused, func(*commonpb.Payloads, error) {})
 	blockForGood(ctx)

@@ -8,6 +8,6 @@ Found by a tester of the changes to the Temporal connectors, before their releas
 
 **Fix.** That guess is removed.
 
-**Cost.** [The bug that the change was for](suspension-spends-activitys-attempt.md) is open again, and its entry has the whole attempt.
+**Cost.** [The bug that the change was for](suspension-spends-activitys-attempt.md) came back, and its entry has the later fix.
 
 **Test.** test/cases/connectors/rebound-activity-is-retried-for-ever.py.

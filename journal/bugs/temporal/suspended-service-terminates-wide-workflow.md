@@ -10,6 +10,6 @@ Found by a tester of the connectors. 100 activities with arguments of 36 kB wait
 
 A refusal does not say which service made it, because it may have passed through any of the user's servers. To wait for every service of the token would stall an activity behind one that it does not use. So while only some are suspended, a wait ends when one of them resumes, and otherwise after 15 s, then 5 minutes, then eight times as long each time. Two days take five rounds.
 
-**Cost.** A worker with waits lists the suspensions at most once in a second. If two services are suspended, and the one that an activity needs resumes in the few seconds between two of its waits, the next wait runs to its end.
+**Cost.** A worker with waits lists the suspensions at most once in a second. At first [a resume between two waits was missed](activity-waits-for-unrelated-service.md).
 
 **Test.** test/cases/connectors/suspended-service-terminates-wide-workflow.py, and go-workflow-loses-live-work.py and typescript-workflow-loses-live-work.py beside it. The first takes three minutes, and runs by hand. resume_test.go and resume.test.ts test the rule for several services.

@@ -13,3 +13,4 @@ Found by a tester of the connectors. The parent started a child with `ABANDON`, 
 **Test.** test/cases/connectors/suspension-loses-detached-child.py, and go-workflow-loses-live-work.py and typescript-workflow-loses-live-work.py beside it.
 
 **What stays open.** A TypeScript workflow that closes from a handler still loses the child. If that close were held for a task, the main function of a live workflow would run on, and could make effects. test/cases/connectors/handlers-close-loses-detached-child.py shows it.
+A Go workflow that panics under `FailWorkflow` loses it too. A workflow cannot see its worker's policy, and under the default one a start would be a command that [mended code does not make](mended-panic-cannot-replay.md). test/cases/connectors/panic-loses-detached-child.py shows it.

@@ -4,7 +4,8 @@ import { createHash, randomUUID } from "node:crypto";
 import type { Context } from "@temporalio/activity";
 import { ApplicationFailure } from "@temporalio/common";
 import type { ActivityInboundCallsInterceptor } from "@temporalio/worker";
-import { type Carriers, EndedToken, mayPass, reasonAmong } from "./carriers.js";
+import { Voided } from "rootfence";
+import { type Carriers, causesOf, EndedToken, mayPass, reasonAmong } from "./carriers.js";
 import {
   cancelReason,
   failureMark,
@@ -63,9 +64,10 @@ export function activityInterceptor(
         )
         .finally(heartbeatMeanwhile(context));
       if (lineage.wait || activityType === watchType) {
-        await awaitResume(spawned.then((token) => checkResumed(carriers, token, lineage, context)));
+        const note = await awaitResume(spawned.then((token) => checkResumed(carriers, token, lineage, context)));
+        if (activityType !== watchType) return note;
         // A watch says that it has had to wait.
-        return activityType === watchType && attempt > 1 ? true : undefined;
+        return attempt > 1 ? true : undefined;
       }
       try {
         const token = await spawned.catch((error) => {
@@ -93,9 +95,9 @@ function heartbeatMeanwhile(context: Context): () => void {
 }
 
 /** Fails for as long as the check finds a suspension. */
-async function awaitResume(check: Promise<void>): Promise<void> {
+async function awaitResume(check: Promise<string | undefined>): Promise<string | undefined> {
   try {
-    await check;
+    return await check;
   } catch (error) {
     // After a revoke too the activity runs again, and learns what became of its earlier effects.
     if (reasonAmong(error, "REVOKED", "TOO_LARGE")) return;
@@ -149,6 +151,8 @@ function finalType(error: unknown): string | undefined {
 
 /** Marks the errors that Temporal must not retry. The workflow waits out SUSPENDED, and spends no attempts. */
 function endingRetries(error: unknown): unknown {
-  const type = finalType(error);
+  // A suspension or a revoke has stopped a voided effect. The next run learns which.
+  const isVoided = causesOf(error).some((cause) => cause instanceof Voided);
+  const type = finalType(error) ?? (isVoided ? "SUSPENDED" : undefined);
   return type ? ApplicationFailure.nonRetryable((error as Error).message, type, failureMark) : error;
 }

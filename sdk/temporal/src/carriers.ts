@@ -138,10 +138,16 @@ export const mayPass = (error: unknown): boolean =>
 
 /** Returns the first of the reasons that an error, or one of its causes, has. */
 export function reasonAmong(error: unknown, ...reasons: string[]): string | undefined {
+  return causesOf(error).find(({ reason }) => reasons.includes(reason))?.reason;
+}
+
+/** Returns rootfence's errors among an error and its causes. */
+export function causesOf(error: unknown): RootfenceError[] {
+  const found = [];
   for (let depth = 0; error instanceof Error && depth < 32; error = error.cause, depth++) {
-    if (error instanceof RootfenceError && reasons.includes(error.reason)) return error.reason;
+    if (error instanceof RootfenceError) found.push(error);
   }
-  return undefined;
+  return found;
 }
 
 /** Replaces a name that is too long, or not printable ASCII, with its digest. */

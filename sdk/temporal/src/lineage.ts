@@ -32,6 +32,8 @@ export interface Lineage {
   child?: boolean;
   /** Asks the worker not to run the activity, but to succeed once its root is no longer suspended. It counts waits. */
   wait?: number;
+  /** The result of the activity's last wait. */
+  note?: string;
 }
 
 export function readLineage(headers: Headers): Lineage | undefined {

@@ -1,7 +1,7 @@
 // Stands between the SDK and Temporal's core, where calls are commands and results are jobs. The SDK encodes each call
 // when it is made, and settles its own promise in the history's order. Only commands are held back or sent again here.
 // See journal/bugs/temporal/temporal-timer-beats-finished-activity.md.
-import { compileRetryPolicy, defaultPayloadConverter, msToTs } from "@temporalio/common";
+import { compileRetryPolicy, defaultPayloadConverter, msToTs, type Payload } from "@temporalio/common";
 import {
   type ActivateInput,
   CancellationScope,
@@ -104,6 +104,7 @@ export class ActivityRelay {
     const { result } = resolved;
     if (call.sentAs !== call.seq) this.#bySeq.delete(call.sentAs);
     if (!call.cancelled && call.state === "waiting" && result.completed) {
+      call.lineage = { ...call.lineage, note: noteIn(result) };
       call.state = "held";
       this.#release(call, "sent");
       return false;
@@ -170,11 +171,19 @@ function waitFor({ command, sentAs: seq, lineage, waits: wait }: Call): Command 
   };
 }
 
+/** Finds the note that a wait has returned. It is quoted text in the encodings that a converter may choose. */
+function noteIn({ completed }: Resolution): string | undefined {
+  return /"(\d+ [^"\\]+)"/.exec(textOf(completed?.result))?.[1];
+}
+
 function isSuspension({ failed }: Resolution): boolean {
   const failure = failed?.failure?.activityFailureInfo ? failed.failure.cause : failed?.failure;
   const { type, details } = failure?.applicationFailureInfo ?? {};
   // The mark is plain text in every encoding that the worker's converter may have chosen.
-  return (
-    type === "SUSPENDED" && new TextDecoder().decode(details?.payloads?.[0]?.data ?? undefined).includes(failureMark)
-  );
+  return type === "SUSPENDED" && textOf(details?.payloads?.[0]).includes(failureMark);
+}
+
+/** An empty payload's data may be a plain array, which the decoder refuses. */
+function textOf(payload: Payload | null | undefined): string {
+  return payload?.data?.length ? new TextDecoder().decode(payload.data) : "";
 }

@@ -3,43 +3,74 @@
 // See journal/bugs/temporal/suspended-service-terminates-wide-workflow.md.
 import type { Context } from "@temporalio/activity";
 import { RootfenceError } from "rootfence";
-import { type Carriers, servicesOf } from "./carriers.js";
-import type { Lineage } from "./lineage.js";
+import { type Carriers, reasonAmong, servicesOf } from "./carriers.js";
+import { type Lineage, watchType } from "./lineage.js";
+
+/** Stands among the suspended services for the carrier's root. No service has this name. */
+const suspendedRoot = "its root";
+/** Stands there once a wait has returned a note. A further attempt shows that the activity's output type refuses text. */
+const noted = "its note";
 
 /** What one attempt of a wait knows about the services of its token. */
 export interface ServiceWait {
   services: number;
-  /** Those that are suspended now, and those that were at the last attempt. */
+  /** Those that are suspended now, and those that were at the last attempt of any of the call's waits. */
   suspended: string[];
   before: string[];
-  /** These count the call's waits, and this wait's attempts. */
-  waits: number;
+  /** These count the call's last waits that ended without a resume, and this wait's attempts. */
+  guesses: number;
   attempt: number;
 }
 
+const allSuspended = ({ services, suspended }: ServiceWait) => services > 0 && suspended.length === services;
+const sawResume = ({ suspended, before }: ServiceWait) => before.some((service) => !suspended.includes(service));
+
 /**
  * Reports whether the call would probably be refused again. A refusal does not name its service, so while only some
- * are suspended the call is also tried now and then, eight times as seldom after each refusal.
+ * are suspended the call is also tried now and then, eight times as seldom after each such guess.
  */
-export function goesOn({ services, suspended, before, waits, attempt }: ServiceWait): boolean {
-  if (suspended.length === 0 || suspended.length === services) return suspended.length > 0;
-  return before.every((service) => suspended.includes(service)) && attempt <= 4 * 8 ** Math.max(waits - 1, 0);
+export function goesOn(wait: ServiceWait): boolean {
+  return allSuspended(wait) || (wait.suspended.length > 0 && !sawResume(wait) && wait.attempt <= 4 * 8 ** wait.guesses);
 }
 
-/** Throws SUSPENDED while the call that has this carrier should go on waiting. */
+/**
+ * Returns the result of a wait that ends while services are suspended: the count of guesses and those services.
+ * Without it, the next wait would miss a resume that comes before its first attempt.
+ */
+export function noteOf(wait: ServiceWait): string | undefined {
+  return wait.suspended.length > 0 ? [sawResume(wait) ? 0 : wait.guesses + 1, ...wait.suspended].join(" ") : undefined;
+}
+
+export function readNote(note = ""): Pick<ServiceWait, "guesses" | "before"> {
+  const [guesses, ...before] = note.split(" ");
+  return { guesses: Number(guesses) || 0, before };
+}
+
+/** Throws SUSPENDED while the call that has this carrier should go on waiting. Returns the note for its next wait. */
 export async function checkResumed(
   carriers: Carriers,
   carrier: string,
-  { child, wait: waits = 0 }: Lineage,
+  { child, wait: waits = 0, note }: Lineage,
   context: Context,
-): Promise<void> {
-  const { attempt, heartbeatDetails: before = [] } = context.info;
+): Promise<string | undefined> {
+  const last = readNote(note);
+  const { activityType, attempt, heartbeatDetails: before = last.before } = context.info;
+  // Calls share a watch, so it has no note. Its timeout bounds it.
+  const guesses = activityType === watchType ? Math.max(waits - 1, 0) : last.guesses;
   const suspended = child ? [] : await carriers.suspendedServices(carrier);
-  if (goesOn({ services: servicesOf(carrier).length, suspended, before, waits, attempt })) {
+  const wait = { services: servicesOf(carrier).length, suspended, before, guesses, attempt };
+  if (waits > 0 && !allSuspended(wait) && !(await carriers.runsUnderFirstRoot(carrier).catch(() => false))) {
+    // Another root may hold the carrier. A new name is refused while all that do are suspended.
+    await carriers.spawn(carrier, `resumed ${waits}`, "call").catch((error) => {
+      if (suspended.length > 0 && reasonAmong(error, "SUSPENDED")) context.heartbeat([suspendedRoot]);
+      throw error;
+    });
+  }
+  if (goesOn(wait)) {
     context.heartbeat(suspended);
     throw new RootfenceError("SUSPENDED", `the services ${JSON.stringify(suspended)} are suspended`);
   }
-  if (waits === 0 || (await carriers.runsUnderFirstRoot(carrier).catch(() => false))) return;
-  // Another root may hold the carrier. A new name is refused while all that do are suspended.
-  await carriers.spawn(carrier, `resumed ${waits}`, "call");
+  const next = before.includes(noted) ? undefined : noteOf(wait);
+  if (next) context.heartbeat([noted]);
+  return next;
 }

@@ -27,11 +27,18 @@ const maxRounds = 3;
 const maxLeftovers = 1 << 16;
 // This keeps a holder's silence under the second after which the sink may call a resolver.
 const pulseIntervalMs = 300;
+const withdrawnPatienceMs = 2000;
 
 /** Thrown by an act: the effect did not happen and cannot any more. A timeout or a 5xx status is no such case. */
 export class NotDone extends Error {
   override readonly name = "NotDone";
 }
+
+/**
+ * The UNAVAILABLE of a voidable attempt that was not done, and whose permit the sink had withdrawn by then, as for
+ * a suspension or a revoke. The effect itself is not known to be at fault.
+ */
+export class Voided extends RootfenceError {}
 
 /** Thrown by an act: the upstream has finished with the attempt, and nobody can tell whether it happened. */
 export class ResultLost extends Error {
@@ -121,7 +128,7 @@ export class Guard {
       let receipt: Receipt | undefined;
       if ("permit" in admitted) {
         if (!admitted.proceed) receipt = await this.#check(admitted.permit);
-        if (!receipt) return this.#act(admitted, { id: admitted.attemptId, ...attempt }, act, read);
+        if (!receipt) return this.#act(admitted, { id: admitted.attemptId, ...attempt }, act, request);
       } else {
         receipt = admitted;
       }
@@ -208,7 +215,12 @@ export class Guard {
     return receipt;
   }
 
-  async #act({ permit, declarations }: Admitted, attempt: Attempt, act: Act, read: boolean): Promise<Receipt> {
+  async #act(
+    { permit, declarations }: Admitted,
+    attempt: Attempt,
+    act: Act,
+    { read, voidable }: { read: boolean; voidable: boolean },
+  ): Promise<Receipt> {
     let result: Result | undefined;
     let thrown: { error: unknown } | undefined;
     const stopPulse = this.#pulse(permit);
@@ -233,6 +245,7 @@ export class Guard {
     let verdict = classify({ ...seen, read }, declarations);
     const kept = verdict.sameKey === "first_answer" ? result : { externalRef: result?.externalRef };
     const request = settlement(permit, verdict.outcome, kept, verdict.reliesOn || verdict.wouldEnd);
+    const isVoided = voidable && thrown && verdict.outcome === "failed" && (await this.#isWithdrawn(permit));
     const settled = this.#settle(request, `attempt ${attempt.id}`);
     if (verdict.holds && thrown) {
       await settled.catch(() => {});
@@ -261,7 +274,7 @@ export class Guard {
     if (receipt.outcome !== "failed") return withResult(receipt);
     if (verdict.outcome !== "committed") {
       const cause = thrown ? thrown.error : new NotDone("the attempt is void");
-      throw failure("UNAVAILABLE", "the upstream did not do the effect", cause);
+      throw failure("UNAVAILABLE", "the upstream did not do the effect", cause, isVoided ? Voided : RootfenceError);
     }
     warn(`attempt ${attempt.id} acted after it was settled as failed; fix the resolver, which must void it`);
     throw new RootfenceError(
@@ -269,6 +282,12 @@ export class Guard {
       `the upstream reports that it did attempt ${attempt.id}, which was already settled as failed; ` +
         "the same key may act twice, so look at the upstream before trying again",
     );
+  }
+
+  /** Asks once, and briefly, since a revoke may be waiting for the settlement that follows. */
+  #isWithdrawn(permit: string): Promise<boolean> {
+    const asked = this.#sink("CheckPermit", { permit }).then((answer) => answer.proceed !== true);
+    return Promise.race([asked.catch(() => false), sleep(withdrawnPatienceMs, false, { ref: false })]);
   }
 
   /** Checks a slow act's permit again and again, which tells the sink that its holder is alive. */
@@ -345,6 +364,6 @@ function observeResult({ kind, status, headers }: Result = {}): Observation {
   };
 }
 
-function failure(reason: string, what: string, cause: unknown): RootfenceError {
-  return new RootfenceError(reason, `${what} (${messageOf(cause)}); try again with the same key`, cause);
+function failure(reason: string, what: string, cause: unknown, Class = RootfenceError): RootfenceError {
+  return new Class(reason, `${what} (${messageOf(cause)}); try again with the same key`, cause);
 }

@@ -11,7 +11,7 @@ export { type AnswerKind, isReadMethod, kindOfStatus } from "./classify.js";
 export { type CallOptions, type Carrier, type CarrierSpec, Client, type ClientOptions } from "./client.js";
 export { type Kind, kindOf, RootfenceError } from "./errors.js";
 export type { ResumeServicesRequest, ServiceSuspension, SuspendServicesRequest } from "./fleet.js";
-export { type Act, type Guard, type GuardedEffect, NotDone, ResultLost } from "./guard.js";
+export { type Act, type Guard, type GuardedEffect, NotDone, ResultLost, Voided } from "./guard.js";
 export { stampedKey } from "./keys.js";
 export type { Block, NewRoot, ResumeRequest, SuspendRequest, Suspension } from "./lifecycle.js";
 export type { Attempt, Effect, Receipt, Resolution, Result } from "./messages.js";

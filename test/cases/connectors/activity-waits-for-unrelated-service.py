@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An activity must go on soon after its service's resume, also while a service that it never calls stays suspended.
 
 The resume comes just after the activity's second refusal. With --control the other service is resumed too.

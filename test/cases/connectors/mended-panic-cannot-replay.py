@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """With Temporal's default policy a panic fails only the task, so mended code must be able to go on.
 
 A parent with a rebound child panics at REVOKED. The mended code sleeps and returns. With --control it has no child.

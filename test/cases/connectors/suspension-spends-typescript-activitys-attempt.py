@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A suspension that voids a TypeScript activity's effect must spend no attempt. With --control there is none."""
 
 import os
