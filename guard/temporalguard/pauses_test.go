@@ -20,7 +20,7 @@ func TestOnlyWatchesThatDidNotWaitAreCounted(t *testing.T) {
 			return waited, nil
 		}, activity.RegisterOptions{Name: watchType})
 		env.ExecuteWorkflow(func(ctx workflow.Context) error {
-			pause := new(watches).pausesFor(lineage{})
+			pause := new(workflowCalls).pausesFor(lineage{})
 			for range rounds * (shortPauses + 1) {
 				if err := pause(ctx); err != nil {
 					return err

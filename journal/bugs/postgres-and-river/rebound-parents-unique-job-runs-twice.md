@@ -12,4 +12,6 @@ And a job that the agent had left behind [stood in for its new one, and ended wi
 
 **What stays open.** A job has one key, which is fixed at its insert, while the roots that hold it can change. So the next attempt needs more than another scope. Let unique jobs end before they would be rebound.
 
+A rebound parent's insert could look for the job under its earlier roots' keys, and use that key if the new root holds the job too. That was not built, since River gives its middleware no transaction. A second connection would stall a full pool, and a wrapped driver would hide the plugin that River looks for in it.
+
 **Test.** test/cases/connectors/rebound-parents-unique-job-runs-twice.py is expected to fail.

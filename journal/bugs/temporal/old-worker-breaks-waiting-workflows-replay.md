@@ -8,6 +8,6 @@ Found by a tester of the changes to the Temporal connectors, before their releas
 
 **Fix.** The server retries such a watch again, as in 0.6.0.
 
-**Cost.** [The bug that the change was for](temporal-child-waits-after-resume.md) is open again, and its entry has the whole attempt.
+**Cost.** [The bug that the change was for](temporal-child-waits-after-resume.md) came back. The change has since been made again, behind a marker.
 
 **Test.** test/cases/connectors/old-worker-breaks-waiting-workflows-replay.py.

@@ -12,5 +12,6 @@ Found by a tester of the connectors. The parent started a child with `ABANDON`, 
 
 **Test.** test/cases/connectors/suspension-loses-detached-child.py, and go-workflow-loses-live-work.py and typescript-workflow-loses-live-work.py beside it.
 
-**What stays open.** A TypeScript workflow that closes from a handler still loses the child. If that close were held for a task, the main function of a live workflow would run on, and could make effects. test/cases/connectors/handlers-close-loses-detached-child.py shows it.
-A Go workflow that panics under `FailWorkflow` loses it too. A workflow cannot see its worker's policy, and under the default one a start would be a command that [mended code does not make](mended-panic-cannot-replay.md). test/cases/connectors/panic-loses-detached-child.py shows it.
+**A close from a TypeScript handler** lost the child at first, because the main function would run on while that close was held. `Endings` now holds it, starts the child, and meanwhile drops every command but the children's starts and the answers to queries and updates. Such a close also asks the cluster whether the workflow is revoked. test/cases/connectors/handlers-close-loses-detached-child.py and closed-workflow-acts-after-childs-start.py test this.
+
+**What stays open.** A Go workflow that panics under `FailWorkflow` loses the child. A workflow cannot see its worker's policy, and under the default one a start would be a command that [mended code does not make](mended-panic-cannot-replay.md). test/cases/connectors/panic-loses-detached-child.py shows it.

@@ -27,11 +27,12 @@ A worker that does not know the watch's type fails it every 10 s, and logs that.
 In Go only a workflow can reach the worker's registry, so a worker that has just started fails every watch, and the pause runs to its end.
 One attempt made that failure end the watch, which gave the worker a workflow task, and so registered the type. A second watch followed at once.
 It mended the case, and was undone: a worker of 0.6.0 follows the same failure with a timer, and [the run could then never be replayed](old-worker-breaks-waiting-workflows-replay.md).
-The next attempt must put the change behind `workflowCalls.has`, which keeps old workers off the run.
+The change is now behind a marker, so the watches of earlier runs replay as they ran. The cost is that a worker of 0.6.0 fails the tasks of a run in which a newer one has begun a watch.
+test/cases/mcp-temporal/temporal-child-waits-after-resume.py tests the restart. It goes by time, so it runs by hand.
 
 A watch also [sees the suspensions of services](suspended-service-terminates-wide-workflow.md).
 
 ## What stays open
 
 The pause runs to its end if no worker takes the watch. That is so on a task queue with no worker for activities, and in Go if those workers run no fenced workflow.
-test/cases/mcp-temporal/temporal-child-waits-without-activity-worker.py shows that, and temporal-child-waits-after-resume.py beside it shows the restart.
+test/cases/mcp-temporal/temporal-child-waits-without-activity-worker.py shows that. The watch that follows an unknown one is retried, so a second restart within that pause has the same result.

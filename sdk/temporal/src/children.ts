@@ -85,6 +85,10 @@ export class ChildRelay {
     return this.hasBound && !this.#closed;
   }
 
+  get hasOverdue(): boolean {
+    return this.#overdue.size > 0;
+  }
+
   get knowsOfRevoke(): boolean {
     return this.#swept || this.#metRevoked;
   }
@@ -190,8 +194,8 @@ export class ChildRelay {
    */
   async spare(own: Lineage, end: unknown, mayAsk: () => boolean): Promise<void> {
     const metRevoked = () => saysRevoked(end) || (this.#metRevoked && patched(asksFirst));
-    if (this.#overdue.size > 0 && patched("rootfence-starts-detached")) {
-      await CancellationScope.nonCancellable(() => this.#startOverdue());
+    if (this.hasOverdue && patched("rootfence-starts-detached")) {
+      await CancellationScope.nonCancellable(() => this.startOverdue());
     }
     if (this.#bound.size > 0) {
       await CancellationScope.nonCancellable(async () => {
@@ -208,7 +212,7 @@ export class ChildRelay {
    * Starts the children that only a suspension has kept from starting, since the run's close would lose them. They get
    * their carriers after the resume. To stay open until then would accept signals that no code will act on.
    */
-  async #startOverdue(): Promise<void> {
+  async startOverdue(): Promise<void> {
     for (const start of this.#overdue.values()) {
       const own = await start.unentered().catch(() => undefined);
       start.ready ??= { own };

@@ -2,9 +2,9 @@
 // through an interceptor. All others are held here until the cluster has said whether the workflow is revoked, whatever
 // code has made them. See journal/bugs/temporal/signal-handler-ends-rebound-child.md.
 import { compileRetryPolicy, msToTs } from "@temporalio/common";
-import { patched } from "@temporalio/workflow";
+import { CancellationScope, patched } from "@temporalio/workflow";
 import { type ChildRelay, questionOptions, unanswered } from "./children.js";
-import { isRevokedType, type Lineage, withLineage } from "./lineage.js";
+import { isRevokedType, type Lineage, unenteredChildType, withLineage } from "./lineage.js";
 import type { Command, Job } from "./relay.js";
 
 /** Marks the runs that hold these commands back. Release 0.7.0 began that. */
@@ -26,6 +26,8 @@ export class Endings {
   /** The first close, which is the one that counts. */
   #close: Command | undefined;
   #standing: "live" | "asking" | "revoked" | "unanswered" = "live";
+  /** A close that has had to start detached children waits for a further task, in which no code may make an effect. */
+  #phase: "running" | "starting detached" = "running";
   #seq = firstSeq;
 
   constructor(children: ChildRelay, ownLineage: () => Lineage | undefined) {
@@ -35,10 +37,11 @@ export class Endings {
 
   /** Returns what the core is to get, in place of one of the SDK's commands. */
   pass(command: Command): Command[] {
+    if (this.#phase === "starting detached") return servesStart(command) ? [command] : [];
     const closes = isClose(command);
     if (!closes && !command.requestCancelExternalWorkflowExecution) return [command];
     if (closes && this.#close) return [];
-    const isSafe = closes && this.#standing !== "asking" && !this.#children.needsSparing;
+    const isSafe = closes && this.#standing !== "asking" && !this.#children.needsSparing && !this.#children.hasOverdue;
     const own = isSafe ? undefined : this.#ownLineage();
     if (!own || !patched(patchId)) return [command];
     if (closes) this.#close = command;
@@ -62,6 +65,10 @@ export class Endings {
   /** Returns the jobs that the SDK is to get, in place of one of the core's. ChildRelay must have noted it. */
   translate(job: Job): Job[] {
     if (job.resolveActivity?.seq !== this.#seq) return [job];
+    if (this.#close && this.#children.hasOverdue) {
+      this.#phase = "starting detached";
+      void CancellationScope.nonCancellable(() => this.#children.startOverdue());
+    }
     const isLive = job.resolveActivity.result?.completed;
     if (isLive || !this.#children.knowsOfRevoke) {
       this.#standing = isLive ? "live" : "unanswered";
@@ -79,12 +86,24 @@ export class Endings {
   released(): Command[] {
     if (this.#standing === "unanswered") throw new Error(unanswered);
     const mayClose = this.#standing === "live" || (this.#standing === "revoked" && !this.#children.hasBound);
-    if (this.#close && mayClose) {
+    if (this.#close && mayClose && !(this.#phase === "starting detached" && this.#children.hasOverdue)) {
       this.#outbox.push(this.#close);
       this.#close = undefined;
     }
     return this.#outbox.splice(0);
   }
+}
+
+/** Reports whether a command is part of a detached child's start, or an answer that the core waits for. */
+function servesStart(command: Command): boolean {
+  return Boolean(
+    command.startChildWorkflowExecution ??
+      command.cancelChildWorkflowExecution ??
+      command.setPatchMarker ??
+      command.respondToQuery ??
+      command.updateResponse ??
+      command.scheduleLocalActivity?.activityType === unenteredChildType,
+  );
 }
 
 function isClose(command: Command): boolean {

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A suspension must only delay a detached child, also if a TypeScript workflow closes from a signal handler.
 
 With --control the main function closes it.
