@@ -2615,8 +2615,10 @@ func (x *Carrier) GetFinished() bool {
 }
 
 type ListCarriersResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Carriers      []*Carrier             `protobuf:"bytes,1,rep,name=carriers,proto3" json:"carriers,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Carriers []*Carrier             `protobuf:"bytes,1,rep,name=carriers,proto3" json:"carriers,omitempty"`
+	// A carrier of this epoch is sealed if its ordinal is at most this one, and it is not in the list.
+	SealedThrough uint32 `protobuf:"varint,2,opt,name=sealed_through,json=sealedThrough,proto3" json:"sealed_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2656,6 +2658,13 @@ func (x *ListCarriersResponse) GetCarriers() []*Carrier {
 		return x.Carriers
 	}
 	return nil
+}
+
+func (x *ListCarriersResponse) GetSealedThrough() uint32 {
+	if x != nil {
+		return x.SealedThrough
+	}
+	return 0
 }
 
 var File_rootfence_v1_authority_proto protoreflect.FileDescriptor
@@ -2869,9 +2878,10 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\bservices\x18\x05 \x03(\tR\bservices\x12\x16\n" +
 	"\x06shared\x18\x06 \x01(\bR\x06shared\x12\x13\n" +
 	"\x04stop\x18\x90\x03 \x01(\tR\x04stop\x12\x1b\n" +
-	"\bfinished\x18\x91\x03 \x01(\bR\bfinished\"I\n" +
+	"\bfinished\x18\x91\x03 \x01(\bR\bfinished\"p\n" +
 	"\x14ListCarriersResponse\x121\n" +
-	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers2\xf3\x1a\n" +
+	"\bcarriers\x18\x01 \x03(\v2\x15.rootfence.v1.CarrierR\bcarriers\x12%\n" +
+	"\x0esealed_through\x18\x02 \x01(\rR\rsealedThrough2\xf3\x1a\n" +
 	"\tAuthority\x12F\n" +
 	"\n" +
 	"CreateRoot\x12\x1f.rootfence.v1.CreateRootRequest\x1a\x17.rootfence.v1.RootGrant\x12H\n" +

@@ -1349,9 +1349,11 @@ type NodeStatus struct {
 	// From GetNodeStatus only: the name of the key that asked, and whether it may revoke.
 	Caller          string `protobuf:"bytes,30,opt,name=caller,proto3" json:"caller,omitempty"`
 	CallerMayRevoke bool   `protobuf:"varint,31,opt,name=caller_may_revoke,json=callerMayRevoke,proto3" json:"caller_may_revoke,omitempty"`
-	Id              uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name            string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	MapVersion      uint64 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// From GetNodeStatus only: if that key can read only the roots of some issuers, their names.
+	CallerSeesOnly []string `protobuf:"bytes,32,rep,name=caller_sees_only,json=callerSeesOnly,proto3" json:"caller_sees_only,omitempty"`
+	Id             uint64   `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name           string   `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	MapVersion     uint64   `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// Its API keys were confirmed recently enough to be used.
 	KeysCurrent bool             `protobuf:"varint,4,opt,name=keys_current,json=keysCurrent,proto3" json:"keys_current,omitempty"`
 	Replicas    []*ReplicaStatus `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
@@ -1444,6 +1446,13 @@ func (x *NodeStatus) GetCallerMayRevoke() bool {
 		return x.CallerMayRevoke
 	}
 	return false
+}
+
+func (x *NodeStatus) GetCallerSeesOnly() []string {
+	if x != nil {
+		return x.CallerSeesOnly
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -4353,12 +4362,13 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\x8f\n" +
+	"\x14GetNodeStatusRequest\"\xb9\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06caller\x18\x1e \x01(\tR\x06caller\x12*\n" +
-	"\x11caller_may_revoke\x18\x1f \x01(\bR\x0fcallerMayRevoke\x12\x0e\n" +
+	"\x11caller_may_revoke\x18\x1f \x01(\bR\x0fcallerMayRevoke\x12(\n" +
+	"\x10caller_sees_only\x18  \x03(\tR\x0ecallerSeesOnly\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +

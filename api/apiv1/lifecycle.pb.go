@@ -797,9 +797,12 @@ type RevokeCarrierRequest struct {
 	// An id that Spawn returned. A repeat of the call means the same stops.
 	Carrier string `protobuf:"bytes,1,opt,name=carrier,proto3" json:"carrier,omitempty"`
 	// These three are as in RevokeRequest. A stop that a dry run describes has no id yet.
-	Reason        string  `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	WaitMs        *uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3,oneof" json:"wait_ms,omitempty"`
-	DryRun        bool    `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	Reason string  `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	WaitMs *uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3,oneof" json:"wait_ms,omitempty"`
+	DryRun bool    `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// If set, the epochs that a dry run showed. If the carrier has been rebound to any other, nothing is stopped,
+	// and the call fails as UNAVAILABLE.
+	OnlyUnder     []*commonv1.RootEpoch `protobuf:"bytes,5,rep,name=only_under,json=onlyUnder,proto3" json:"only_under,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +863,13 @@ func (x *RevokeCarrierRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *RevokeCarrierRequest) GetOnlyUnder() []*commonv1.RootEpoch {
+	if x != nil {
+		return x.OnlyUnder
+	}
+	return nil
 }
 
 type FinishCarrierRequest struct {
@@ -1034,12 +1044,14 @@ const file_rootfence_v1_lifecycle_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"A\n" +
 	"\x12ListBlocksResponse\x12+\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x13.rootfence.v1.BlockR\x06blocks\"\x8b\x01\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x13.rootfence.v1.BlockR\x06blocks\"\xc3\x01\n" +
 	"\x14RevokeCarrierRequest\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\tR\acarrier\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1c\n" +
 	"\await_ms\x18\x03 \x01(\rH\x00R\x06waitMs\x88\x01\x01\x12\x17\n" +
-	"\adry_run\x18\x04 \x01(\bR\x06dryRunB\n" +
+	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x126\n" +
+	"\n" +
+	"only_under\x18\x05 \x03(\v2\x17.rootfence.v1.RootEpochR\tonlyUnderB\n" +
 	"\n" +
 	"\b_wait_ms\",\n" +
 	"\x14FinishCarrierRequest\x12\x14\n" +
@@ -1100,11 +1112,12 @@ var file_rootfence_v1_lifecycle_proto_depIdxs = []int32{
 	7,  // 11: rootfence.v1.UnblockResponse.remaining:type_name -> rootfence.v1.Block
 	19, // 12: rootfence.v1.ListBlocksRequest.labels:type_name -> rootfence.v1.ListBlocksRequest.LabelsEntry
 	7,  // 13: rootfence.v1.ListBlocksResponse.blocks:type_name -> rootfence.v1.Block
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	20, // 14: rootfence.v1.RevokeCarrierRequest.only_under:type_name -> rootfence.v1.RootEpoch
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_lifecycle_proto_init() }

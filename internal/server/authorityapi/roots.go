@@ -151,7 +151,9 @@ func (a *Server) ListCarriers(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.L
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.ListCarriersResponse{Carriers: authority.Carriers(detail)}, nil
+	return &apiv1.ListCarriersResponse{
+		Carriers: authority.Carriers(detail), SealedThrough: detail.Sealed.GetThrough(),
+	}, nil
 }
 
 // ListRoots implements apiv1.AuthorityServer.

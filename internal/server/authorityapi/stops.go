@@ -27,7 +27,7 @@ func (a *Server) RevokeCarrier(ctx context.Context, r *apiv1.RevokeCarrierReques
 	ctx = a.withStanding(ctx)
 	actor, err := a.authorize(ctx, access.Revoker, access.LimitedRevoker)
 	if err := cmp.Or(err, limits.OptionalText("reason", r.Reason, limits.Reason),
-		a.requireSixthVersion("the stop of a carrier")); err != nil {
+		checkEpochs(r.OnlyUnder), a.requireSixthVersion("the stop of a carrier")); err != nil {
 		return nil, err
 	}
 	carrier, err := ident.ParseCarrier(r.Carrier)
@@ -41,6 +41,9 @@ func (a *Server) RevokeCarrier(ctx context.Context, r *apiv1.RevokeCarrierReques
 	}
 	if request.AllowedRoots, err = a.rootsWithinReach(ctx, request); err != nil {
 		return nil, err
+	}
+	if len(r.OnlyUnder) > 0 {
+		request.AllowedRoots = narrowed(request.AllowedRoots, append(rootsOf(r.OnlyUnder), carrier.Birth))
 	}
 	if request.DryRun = r.DryRun; r.DryRun {
 		until = time.Now()
@@ -93,6 +96,14 @@ func (a *Server) rootsWithinReach(ctx context.Context, request *pb.StopCarrier) 
 		roots = append(roots, ident.Root(key))
 	}
 	return keysOf(roots), a.checkReach(ctx, limit, roots)
+}
+
+// narrowed returns the keys of the wanted roots that are allowed. An empty list allows every root.
+func narrowed(allowed [][]byte, wanted []ident.Root) [][]byte {
+	return keysOf(slices.DeleteFunc(wanted, func(root ident.Root) bool {
+		return len(allowed) > 0 &&
+			!slices.ContainsFunc(allowed, func(key []byte) bool { return ident.Root(key) == root })
+	}))
 }
 
 // stopElsewhere returns the birth root's state, and then that of the stop under each other root.

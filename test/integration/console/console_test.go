@@ -78,6 +78,14 @@ func TestStoppingOneCarrier(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "stop.test.js")
 }
 
+func TestStoppedAndSealedCarriers(t *testing.T) {
+	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "carriers.test.js")
+}
+
+func TestPagesClaimOnlyWhatTheyChecked(t *testing.T) {
+	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "claims.test.js")
+}
+
 func TestSigningInAtAnIssuer(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "signin.test.js")
 }

@@ -49,13 +49,19 @@ export function activityView() {
     );
   const headers = ["Time", "Carrier", "Service", "Operation", "Status"];
   const [showOpen, showLatest] = [listing(headers, effectRow, FIRST_ROWS), listing(headers, effectRow, FIRST_ROWS)];
-  return (/** @type {Activity} */ { carriers, open, latest, unreachable, shared }) => {
+  return (/** @type {Activity} */ { carriers, open, latest, unreachable, shared, hiddenRoots }) => {
     names = new Map(carriers.map(({ id, name }) => [id, name]));
     const opened = carriers.reduce((sum, { openPermits }) => sum + openPermits, 0);
-    const nothing =
-      unreachable.length === 0 &&
-      empty(shared > 0 ? "No effects under this epoch" : "No effects yet", "No call has ended.");
+    const scope =
+      hiddenRoots !== undefined ? "under the roots that hold it now" : shared > 0 ? "under this epoch" : "yet";
+    const nothing = unreachable.length === 0 && !hiddenRoots && empty(`No effects ${scope}`, "No call has ended.");
     return [
+      Boolean(hiddenRoots) &&
+        notice(
+          "caution",
+          `Hidden from this key: the calls under ${count(hiddenRoots ?? 0, "other root")}.`,
+          "An auditor's key sees them.",
+        ),
       unreachable.length > 0 &&
         notice("bad", "Some effects are not shown, or counted.", `No answer from ${unreachable.join(", ")}.`),
       shared > 0 &&

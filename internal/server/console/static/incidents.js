@@ -9,6 +9,7 @@ import { address, go } from "./links.js";
 import { isFinal, progressView, rootsListing, uncleanFirst } from "./progress.js";
 import { stopReport } from "./report.js";
 import { withoutSecret } from "./secrets.js";
+import { countCuts } from "./survivors.js";
 import { onChange, watch } from "./watch.js";
 import {
   button,
@@ -32,12 +33,15 @@ const FINISHED_REFRESH_MS = 5000;
 /** @param {Incident} incident */
 const reasonOf = ({ reason }) => (reason ? named(reason) : muted("no reason given"));
 
+/** The node's count does not tell the two apart. @param {Incident} incident */
+const size = ({ roots }) => `${count(roots, "root")} or ${roots === 1 ? "stop" : "stops"}`;
+
 /** @param {Incident} incident */
 const incidentRow = (incident) =>
   row(
     el("a", { href: address("incident", [["id", incident.id]]) }, reasonOf(incident)),
     named(incident.revokedBy),
-    `${incident.partial ? "at least " : ""}${count(incident.roots, "root")}`,
+    `${incident.partial ? "at least " : ""}${size(incident)}`,
     el("span", "muted unbroken", time(incident.lastAt)),
   );
 
@@ -91,7 +95,7 @@ export async function incidentPage(page, signal, query) {
   const [top, evidence] = [el("div", "stack", el("p", "loading", "Loading…")), el("div", "slot")];
   const [rest, showRoots, progress, update] = [el("div", "stack"), rootsListing(), progressView(), onChange()];
   const updateEvidence = onChange();
-  /** @type {{incident: Incident, revocations: Revocation[]} | undefined} */
+  /** @type {{incident: Incident, cuts: Revocation[], revocations: Revocation[]} | undefined} */
   let found;
   let foundAt = 0;
   fill(page, heading("Incident"), top, evidence, rest);
@@ -101,14 +105,14 @@ export async function incidentPage(page, signal, query) {
       found = await readIncident(query.get("id") ?? "", signal);
       foundAt = performance.now();
     }
-    const { incident, revocations } = found;
+    const { incident, cuts, revocations } = found;
     const report = await stopReport(revocations, signal);
     const finished = revocations.every(isFinal);
     await update([incident, revocations, report], () => {
       const cutShort = incident.roots > revocations.length;
       refill(
         top,
-        el("section", "card", incidentFacts(incident)),
+        el("section", "card", incidentFacts(incident, cuts)),
         cutShort && notice("caution", `This page covers only ${count(revocations.length, "root")}.`),
       );
       refill(rest, progress(revocations, report), card("Roots", showRoots(uncleanFirst(revocations))));
@@ -126,17 +130,17 @@ export async function incidentPage(page, signal, query) {
  */
 async function readIncident(id, signal) {
   const { incident, revocations, endedFirst = [] } = await call("Authority/GetIncident", { id }, signal);
-  return { incident, revocations: [...revocations, ...endedFirst] };
+  return { incident, cuts: revocations, revocations: [...revocations, ...endedFirst] };
 }
 
-/** @param {Incident} incident */
-const incidentFacts = (incident) =>
+/** @param {Incident} incident @param {Revocation[]} cuts */
+const incidentFacts = (incident, cuts) =>
   facts([
     ["Reason", reasonOf(incident)],
     ["Revoked by", named(incident.revokedBy)],
     ["First cut", time(incident.beganAt)],
     ["Last cut", time(incident.lastAt)],
-    ["Size", count(incident.roots, "root")],
+    ["Size", (cuts.length === incident.roots && countCuts(cuts)) || size(incident)],
   ]);
 
 /** @param {Incident} incident @param {AbortSignal} signal */

@@ -12,6 +12,7 @@ import { rootPage } from "./root.js";
 import { rootsPage, ticked } from "./roots.js";
 import { servicesPage, suspendedBanner } from "./services.js";
 import { signInPage } from "./signin.js";
+import { stopPage } from "./stop.js";
 import { topPage } from "./top.js";
 import { button, empty, failure, named } from "./widgets.js";
 
@@ -22,6 +23,7 @@ const PAGES = new Map([
   ["roots", { tab: "Roots", open: rootsPage }],
   ["root", { tab: "Roots", open: rootPage }],
   ["revoke", { tab: "Roots", open: revokePage }],
+  ["stop", { tab: "Roots", open: stopPage }],
   ["busiest", { tab: "Busiest", open: topPage }],
   ["incidents", { tab: "Incidents", open: incidentsPage }],
   ["incident", { tab: "Incidents", open: incidentPage }],

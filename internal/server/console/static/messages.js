@@ -47,10 +47,10 @@
  */
 
 /**
- * A carrier has a bucket, and the fields after it, only in a certificate.
+ * A carrier has a bucket, and the fields after it, only in a certificate. The console itself sets stopState.
  * @typedef {"accepted-before-cut" | "rejected" | "rebound" | "indeterminate"} Bucket
  * @typedef {{id: string, name: string, parent: string, kind: string, shared?: boolean, amended?: boolean,
- *   stop?: string, finished?: boolean, ended?: string,
+ *   stop?: string, finished?: boolean, ended?: string, stopState?: State,
  *   bucket?: Bucket, why?: string, accepted?: number, reboundTo?: string, reboundToEpoch?: number}} Carrier
  * @typedef {RootEpoch & {final: boolean, verdict: "quiescent" | "not-fully-fenced" | "pending" | "indeterminate",
  *   carriers: Carrier[], observed?: string[],
@@ -68,7 +68,7 @@
  * @typedef {{id: string, name: string, committed: string, refused: string, read: string, notProcessed: string,
  *   unknown: string, abandoned: string, openPermits: number, latest: Effect[]}} CarrierActivity
  * @typedef {{carriers: CarrierActivity[], open: Effect[], latest: Effect[], unreachable: string[],
- *   shared: number}} Activity
+ *   shared: number, hiddenRoots?: number}} Activity The console sets hiddenRoots when it joins several roots' answers.
  * @typedef {{id: string, revokedBy: string, reason: string, beganAt: string, lastAt: string, roots: number,
  *   partial: boolean}} Incident
  */
@@ -78,7 +78,7 @@
  * @typedef {{
  *   "Authority/ListRoots": [RootFilter & {ignoreCase: true, pageSize: number, pageToken: string},
  *     {roots: Root[], nextPageToken: string, undecided: number, notRevocable: number}],
- *   "Authority/GetStopReport": [{roots: RootEpoch[]}, StopReport],
+ *   "Authority/GetStopReport": [{roots: RootEpoch[], carrier?: string}, StopReport],
  *   "Authority/ParseLabels": [{text: string}, {labels: Record<string, string>}],
  *   "Authority/SuspendServices": [ServicesRequest & {reason: string}, {}],
  *   "Authority/ResumeServices": [ServicesRequest & {suspendedBy: string, suspension: string}, {}],
@@ -87,14 +87,15 @@
  *   "Authority/ListBlocks": [{labels?: Record<string, string>}, {blocks: Block[]}],
  *   "Authority/Unblock": [{labels: Record<string, string>, revision: string, requestId: string}, {}],
  *   "Authority/GetRoot": [RootEpoch, Root],
- *   "Authority/ListCarriers": [RootEpoch, {carriers: Carrier[]}],
+ *   "Authority/ListCarriers": [RootEpoch, {carriers: Carrier[], sealedThrough: number}],
  *   "Authority/DescribeCertificate": [RootEpoch, {predicate: string}],
  *   "Authority/GetCertificate": [RootEpoch, {envelope: string}],
  *   "Authority/Revoke": [{roots: RootEpoch[], dryRun: true, explainWaits: boolean} |
  *     {roots: RootEpoch[], reason: string, waitMs: number} |
  *     {labels: Record<string, string>, block: boolean, requestId: string, reason: string, waitMs: number},
  *     {revocations: Revocation[]}],
- *   "Authority/RevokeCarrier": [{carrier: string, dryRun: true} | {carrier: string, reason: string, waitMs: number},
+ *   "Authority/RevokeCarrier": [{carrier: string, dryRun: true} |
+ *     {carrier: string, reason: string, waitMs: number, onlyUnder: RootEpoch[]},
  *     {revocations: Revocation[]}],
  *   "Authority/Suspend": [{roots: RootEpoch[], reason: string, requestId: string, waitMs: number}, {}],
  *   "Authority/Resume": [{roots: RootEpoch[], suspension: number}, {}],
@@ -108,7 +109,7 @@
  *   "Authority/GetBundle": [{roots: RootEpoch[], incident: string}, {bundle: string}],
  *   "Cluster/ListSignIns": [{}, {signIns: import("./oidc.js").SignIn[]}],
  *   "Cluster/GetHealth": [{}, Health],
- *   "Cluster/GetNodeStatus": [{}, {caller: string, callerMayRevoke: boolean}],
+ *   "Cluster/GetNodeStatus": [{}, {caller: string, callerMayRevoke: boolean, callerSeesOnly: string[]}],
  * }} Calls
  */
 

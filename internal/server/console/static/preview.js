@@ -33,8 +33,9 @@ function previewFacts(live, query, shared) {
     issuer && el("div", {}, "issued by ", named(issuer)),
     ...labelChips(labels),
   ];
+  const names = live.length === 1 ? live.map((r) => el("div", {}, named(r.root), `, epoch ${r.epoch}`)) : [];
   return facts([
-    ["Chosen by", query.has("root") ? "id" : matching],
+    ["Chosen by", query.has("root") ? ["id", ...names] : matching],
     ["Live roots", number(live.length)],
     ["Carriers", number(live.reduce((sum, r) => sum + r.carriers, 0) - repeats)],
     ["Shared with other roots", number(total(live, "shared") - repeats)],

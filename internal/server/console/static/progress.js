@@ -3,8 +3,15 @@
 /** @import {Revocation, State, StopReport, Wait} from "./messages.js" */
 /** @import {Tone} from "./widgets.js" */
 import { el } from "./dom.js";
-import { count, number } from "./format.js";
-import { observedNotice, pendingNotice, stateBadges, survivorsView, unconfirmedNotice } from "./survivors.js";
+import { number } from "./format.js";
+import {
+  countCuts,
+  observedNotice,
+  pendingNotice,
+  stateBadges,
+  survivorsView,
+  unconfirmedNotice,
+} from "./survivors.js";
 import { badge, card, listing, mark, muted, named, notice, rootLink, row, table } from "./widgets.js";
 
 const NAMED_WAITS = 3;
@@ -14,7 +21,7 @@ const FIRST_ROWS = 20;
 const STEPS = [
   {
     name: "Cut",
-    meaning: "The authority has ended the epoch.",
+    meaning: "The authority is withdrawn for good.",
     reachedIn: ["cut", "fenced", "acknowledged", "forced"],
   },
   { name: "Fenced", meaning: "Every service refuses new effects.", reachedIn: ["fenced", "acknowledged", "forced"] },
@@ -33,7 +40,7 @@ export function progressView() {
 
 /** @param {Revocation[]} revocations @param {StopReport} report @param {HTMLElement[]} survivors */
 function progress(revocations, report, survivors) {
-  const forced = revocations.filter(({ state }) => state === "forced").length;
+  const forced = revocations.filter(({ state }) => state === "forced");
   const services = [...new Set(revocations.flatMap((r) => r.services))].sort();
   const releases = revocations.flatMap((r) => r.waitingOn).filter(({ step }) => step === "release");
   return card(
@@ -53,10 +60,10 @@ function progress(revocations, report, survivors) {
       revocations.filter((r) => r.unconfirmed),
       report,
     ),
-    forced > 0 &&
+    forced.length > 0 &&
       notice(
         "bad",
-        `${count(forced, "root")} forced, and never to be acknowledged.`,
+        `${countCuts(forced)} forced, and never to be acknowledged.`,
         revocations.some(({ incomplete }) => incomplete)
           ? "The cluster was lost and restored, so the last effects are unknown."
           : "An operator abandoned a permit, and its effect may still land.",
@@ -98,8 +105,7 @@ function serviceRow(service, revocations) {
   const unfenced = waitingAt("fence") + reaching.filter(({ state }) => state === "live").length;
   const draining = waitingAt("permit");
   /** @param {number} roots */
-  const extent = (roots) =>
-    revocations.length === 1 ? "" : ` for ${number(roots)} of ${count(reaching.length, "root")}`;
+  const extent = (roots) => (revocations.length === 1 ? "" : ` for ${number(roots)} of ${countCuts(reaching)}`);
   const lacking = reaching.some((r) => r.unconfirmed) ? "not confirmed" : "not fenced";
   const fence = unfenced > 0 ? badge("waiting", `${lacking}${extent(unfenced)}`) : badge("good", "fenced");
   // A partition names its open permits only once it is fenced.

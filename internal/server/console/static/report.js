@@ -31,7 +31,11 @@ export async function stopReport(revocations, signal) {
     ...revocations.filter(isStopping).slice(0, MAX_STOPPING),
     ...revocations.filter(mayShare).slice(0, MAX_SHARING),
   ].map(({ root, epoch }) => ({ root, epoch }));
-  const report = roots.length > 0 ? await call("Authority/GetStopReport", { roots }, signal) : NOTHING;
+  return remember(roots.length > 0 ? await call("Authority/GetStopReport", { roots }, signal) : NOTHING);
+}
+
+/** Makes this the report that the fates of carriers are read from. @param {StopReport} report */
+export function remember(report) {
   known = new Map(report.shared.map((carrier) => [carrier.id, carrier]));
   return report;
 }
@@ -50,6 +54,9 @@ export const asReported = (r, { revocations }) =>
 
 /** Returns the root under which the carrier can still do the most, if any is known. @param {string} id */
 export const keeperOf = (id) => known.get(id)?.keeper;
+
+/** Reports that the last report lists the carrier, and that all its roots have cut it. @param {string} id */
+export const isCutEverywhere = (id) => known.has(id) && !keeperOf(id);
 
 /** Reports that no root holds the carrier, and that no call of it may still land. @param {string} id */
 export function hasStopped(id) {

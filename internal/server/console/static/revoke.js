@@ -13,7 +13,7 @@ import { isFinal, progressView, rootsListing, uncleanFirst } from "./progress.js
 import { anyStopReport, asReported, stopReport } from "./report.js";
 import { ticked } from "./roots.js";
 import { survivorsView } from "./survivors.js";
-import { onChange, watch } from "./watch.js";
+import { load, onChange, watch } from "./watch.js";
 import { card, empty, failure, heading, named, notice, rootLink } from "./widgets.js";
 
 // How many epochs from earlier revokes the page reads.
@@ -112,7 +112,7 @@ export async function revokePage(page, signal, query) {
     const cannot = empty("This key cannot revoke", "Sign in with a key that has the role revoker.");
     return fill(stage, el("section", "card", cannot));
   }
-  const unfinished = await chosen(query, signal);
+  const unfinished = await load(page, signal, () => chosen(query, signal));
   const [leftOut, blocked] = [el("div", "stack slot", leftOutNotices(unfinished)), el("div", "slot")];
   stage.before(leftOut);
   const live = unfinished.filter(isLive);

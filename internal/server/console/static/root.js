@@ -8,6 +8,7 @@ import { certificateView } from "./certificate.js";
 import { el, fill, refill } from "./dom.js";
 import { time } from "./format.js";
 import { address, epochParameters, readEpochs } from "./links.js";
+import { isSealed, manifestReader } from "./manifest.js";
 import { isFinal, progressView } from "./progress.js";
 import { allHaveStopped, asReported, fate, stopReport } from "./report.js";
 import { stopControls, stopNotice } from "./stop.js";
@@ -42,6 +43,7 @@ export async function rootPage(page, signal, query) {
   const [updateTop, updateEvidence, updateEffects] = [onChange(), onChange(), onChange()];
   /** @type {Carrier[]} */
   let carriers = [];
+  const [readManifest, offerStop] = [manifestReader(wanted, signal), stopControls(stopping, carrier, signal)];
 
   /** Returns whether only a new epoch can still change the page. */
   const refresh = async () => {
@@ -52,7 +54,8 @@ export async function rootPage(page, signal, query) {
     const revocation = asReported(root.revocation, report);
     root.revocation = revocation;
     const live = revocation.state === "live";
-    pause.show(revocation, report);
+    await pause.show(root, report);
+    if (live) carriers = await readManifest();
     await updateTop([root, newest, report], () => {
       const newer = newest.epoch > root.epoch && newerEpoch(newest);
       refill(top, title(root), stopNotice(revocation), newer, el("section", "card", rootFacts(root)));
@@ -67,7 +70,6 @@ export async function rootPage(page, signal, query) {
       { ...revocation, waitingOn: revocation.waitingOn.length, holders: report.shared, round },
       async () => {
         if (live) {
-          ({ carriers } = await call("Authority/ListCarriers", wanted, signal));
           refill(manifest, el("h2", {}, "Carriers"), showTree(carriers));
           refill(evidence, manifest);
         } else {
@@ -79,16 +81,17 @@ export async function rootPage(page, signal, query) {
       },
     );
     const found = carriers.some(({ id }) => id === carrier);
-    const stoppable = live && session.mayRevoke() && carriers.some(({ id, stop }) => id === carrier && !stop);
-    // It stays once it is there, so that a reason that is being typed, or a refusal, is not lost.
-    if (stoppable && !stopping.hasChildNodes()) fill(stopping, stopControls(carrier, signal));
+    const sealed =
+      carrier !== "" && !found && isSealed(carrier, wanted, await call("Authority/ListCarriers", wanted, signal));
     const shared = report.shared.find(({ id }) => id === carrier);
-    refill(search, carrier && carrierNotice(wanted, carrier, found), shared && sharedNotice(shared));
+    const runs = carriers.some(({ id, stop }) => id === carrier && (!stop || shared?.keeper));
+    offerStop(live && session.mayRevoke() && runs);
+    refill(search, carrier && carrierNotice(wanted, carrier, found, sealed), shared && sharedNotice(shared));
     const activity = live && (await activityOf(wanted, found ? carrier : "", signal));
     const all = shared ? await activityEverywhere(shared, signal) : activity;
-    await updateEffects([activity, all, carriers.length], () => {
+    await updateEffects([activity, all, live && carriers, report.shared], () => {
       refill(effects, all && showActivity(all));
-      if (activity) refill(manifest, el("h2", {}, "Carriers"), showTree(carriers, activity));
+      if (live) refill(manifest, el("h2", {}, "Carriers"), showTree(carriers, activity || undefined));
     });
     // An amendment, or the revoke of a holder, can still change what a final certificate's page says.
     return (
@@ -102,12 +105,17 @@ export async function rootPage(page, signal, query) {
   await watch(page, signal, SETTLED_REFRESH_MS, () => refresh().then(() => false));
 }
 
-/** An epoch that has just become final has none, and another issuer's may be hidden. @param {RootEpoch} epoch @param {string} carrier @param {AbortSignal} signal */
+/**
+ * An epoch that has just become final has none, nor has a carrier that was just sealed. Another issuer's may be hidden.
+ * @param {RootEpoch} epoch @param {string} carrier @param {AbortSignal} signal @returns {Promise<Activity | false>}
+ */
 async function activityOf(epoch, carrier, signal) {
   try {
     return await call("Authority/GetActivity", { ...epoch, carrier }, signal);
   } catch (error) {
-    if (hasReason(error, "INVALID", "FORBIDDEN")) return false;
+    if (hasReason(error, "INVALID", "NOT_FOUND")) return false;
+    if (hasReason(error, "FORBIDDEN"))
+      return { carriers: [], open: [], latest: [], unreachable: [], shared: 0, hiddenRoots: 1 };
     throw error;
   }
 }
@@ -123,6 +131,7 @@ async function activityEverywhere({ id, holders }, signal) {
       latest: parts.flatMap((part) => part.latest).sort((a, b) => b.time.localeCompare(a.time)),
       unreachable: [...new Set(parts.flatMap((part) => part.unreachable))],
       shared: 0,
+      hiddenRoots: parts.filter((part) => part.hiddenRoots).length,
     }
   );
 }
@@ -133,9 +142,17 @@ const sharedNotice = ({ keeper }) =>
     ? notice("moved", "This carrier is shared.", "It ", fate(keeper), ". It stops only when all its roots do.")
     : false;
 
-/** @param {RootEpoch} epoch @param {string} carrier @param {boolean} found */
-function carrierNotice(epoch, carrier, found) {
+/** @param {RootEpoch} epoch @param {string} carrier @param {boolean} found @param {boolean} sealed */
+function carrierNotice(epoch, carrier, found, sealed) {
   const all = el("a", { href: address("root", epochParameters([epoch])) }, "Show every carrier");
+  if (sealed)
+    return notice(
+      "calm",
+      "This carrier has ended and is sealed:",
+      named(carrier),
+      ". It cannot act, and is no longer listed. ",
+      all,
+    );
   return found
     ? notice("calm", "One carrier is shown:", named(carrier), ". ", all)
     : notice("bad", "There is no such carrier:", named(carrier), ". ", all);

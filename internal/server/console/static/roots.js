@@ -6,11 +6,12 @@ import { call, hasReason, listRoots, parseLabels, refuseSecret, session } from "
 import { el, fill } from "./dom.js";
 import { count, number, time } from "./format.js";
 import { address, epochParameters, filterParameters, go, readFilter, selects } from "./links.js";
+import { isSealed } from "./manifest.js";
 import { isFinal } from "./progress.js";
 import { anyStopReport, asReported } from "./report.js";
 import { withoutSecret } from "./secrets.js";
 import { stateBadges } from "./survivors.js";
-import { onChange, watch } from "./watch.js";
+import { load, onChange, watch } from "./watch.js";
 import {
   button,
   empty,
@@ -60,7 +61,8 @@ export async function rootsPage(page, signal, query) {
   const actions = el("div", "actions");
   const results = el("div", {}, el("p", "loading", "Searching…"));
   const filters = filterForm(filter, signal);
-  fill(page, heading("Roots", actions), el("section", "card", filters, results));
+  const limit = el("div", "slot");
+  fill(page, heading("Roots", actions), limit, el("section", "card", filters, results));
 
   let matchesShown = false;
   let edited = false;
@@ -76,12 +78,18 @@ export async function rootsPage(page, signal, query) {
     searchAt = performance.now() + SEARCH_REST * (performance.now() - began);
     return found;
   }
-  let { roots, next } = await searchPage();
+  const { callerSeesOnly } = await load(page, signal, () => call("Cluster/GetNodeStatus", {}, signal));
+  const isLimited = callerSeesOnly.length > 0;
+  fill(limit, isLimited && notice("calm", "This key sees only the roots of:", named(callerSeesOnly.join(", "))));
+  let { roots, next } = await load(page, signal, searchPage);
   matchesShown = roots.length > 0 || tokens.length > 0;
   showActions();
-  const meanings = tokens.length > 0 ? [] : await namedBy(filter.contains, signal);
+  const meanings = tokens.length > 0 ? [] : await load(page, signal, () => namedBy(filter.contains, signal));
   if (!matchesShown) {
-    const meant = meanings.length === 1 ? meanings[0]?.href : meanings.length === 0 && (await asLabels(filter, signal));
+    const meant =
+      meanings.length === 1
+        ? meanings[0]?.href
+        : meanings.length === 0 && (await load(page, signal, () => asLabels(filter, signal)));
     if (meant) return location.replace(meant);
   }
   let overflows = false;
@@ -103,7 +111,7 @@ export async function rootsPage(page, signal, query) {
     if (!fresh && performance.now() > searchAt) await addNewRoots();
     fresh = false;
     await update([roots, next, overflows], () => {
-      if (!matchesShown) return fill(results, meaningsNotice(meanings) || nothingFound(filter));
+      if (!matchesShown) return fill(results, meaningsNotice(meanings) || nothingFound(filter, isLimited));
       const rows = roots.map((root) => rootRow(root, showActions));
       fill(
         results,
@@ -148,8 +156,8 @@ async function namedBy(text, signal) {
     if (!root) return [];
     const epoch = { root, epoch: Number(digits) };
     try {
-      const { carriers } = await call("Authority/ListCarriers", epoch, signal);
-      if (ordinal && !carriers.some(({ id }) => id === text)) return [];
+      const list = await call("Authority/ListCarriers", epoch, signal);
+      if (ordinal && !list.carriers.some(({ id }) => id === text) && !isSealed(text, epoch, list)) return [];
     } catch (error) {
       if (hasReason(error, "NOT_FOUND", "TOO_LARGE", "INVALID")) return [];
       throw error;
@@ -172,8 +180,13 @@ const meaningsNotice = (meanings) =>
 /** Returns the address for a search that no id contains, if it is labels. @param {RootFilter} filter @param {AbortSignal} signal */
 async function asLabels(filter, signal) {
   if (!filter.contains.includes("=")) return undefined;
-  const labels = { ...filter.labels, ...(await parseLabels(filter.contains, signal)) };
-  return address("roots", filterParameters({ ...filter, contains: "", labels }));
+  try {
+    const labels = { ...filter.labels, ...(await parseLabels(filter.contains, signal)) };
+    return address("roots", filterParameters({ ...filter, contains: "", labels }));
+  } catch (error) {
+    if (hasReason(error, "INVALID")) return undefined;
+    throw error;
+  }
 }
 
 /** @param {RootFilter} filter @param {AbortSignal} signal */
@@ -231,8 +244,13 @@ function chosenLabels(filter) {
   });
 }
 
-/** @param {RootFilter} filter */
-function nothingFound(filter) {
+/** @param {RootFilter} filter @param {boolean} isLimited */
+function nothingFound(filter, isLimited) {
+  if (isLimited)
+    return empty(
+      "This key sees no such root",
+      "Other issuers' roots are hidden from it. An auditor's key sees them all.",
+    );
   if (!selects(filter) && filter.states.length === 0) {
     return empty("There are no roots yet", "An issuer makes one with ", el("code", {}, "rootfence root create"), ".");
   }

@@ -5,8 +5,21 @@ import { call, hasReason, isPassing, requestId, session } from "./api.js";
 import { el, fill, refill } from "./dom.js";
 import { number, time } from "./format.js";
 import { address } from "./links.js";
-import { onChange, watch } from "./watch.js";
-import { badge, button, card, empty, failure, field, form, heading, named, notice, row, table } from "./widgets.js";
+import { load, onChange, watch } from "./watch.js";
+import {
+  badge,
+  button,
+  card,
+  empty,
+  failedChange,
+  field,
+  form,
+  heading,
+  named,
+  notice,
+  row,
+  table,
+} from "./widgets.js";
 
 const REFRESH_MS = 1000;
 const BANNER_MS = 3000;
@@ -31,8 +44,12 @@ function progress({ state, openPermits, observed }) {
 export async function servicesPage(page, signal) {
   const [standing, outcome] = [el("div", { ariaLive: "polite" }), el("div", "slot")];
 
-  /** Asks first. Every attempt has one request id. @param {string} question @param {string} answer @param {(id: string) => Promise<unknown>} change */
-  function confirm(question, answer, change) {
+  /**
+   * Asks first. Every attempt has one request id.
+   * @param {string} question @param {string} answer @param {string} overruled what to say if another change prevails
+   * @param {(id: string) => Promise<unknown>} change
+   */
+  function confirm(question, answer, overruled, change) {
     const id = requestId();
     async function run() {
       fill(outcome);
@@ -40,7 +57,9 @@ export async function servicesPage(page, signal) {
         await change(id);
       } catch (error) {
         if (signal.aborted || hasReason(error, "PENDING", "FORCED")) return;
-        fill(outcome, failure("It is not confirmed.", error, isPassing(error) && button("Try again", run)));
+        if (hasReason(error, "OVERRULED"))
+          return fill(outcome, notice("caution", overruled, "The list shows what stands now."));
+        fill(outcome, failedChange(error, isPassing(error) && button("Try again", run)));
       }
     }
     const cancel = button("Cancel", () => fill(outcome), "quiet");
@@ -52,21 +71,27 @@ export async function servicesPage(page, signal) {
   function standingRow(s) {
     const request = { ...scopeOf(s.service), suspendedBy: s.suspendedBy, suspension: s.number };
     const resume = () =>
-      confirm(`End the suspension of ${spell(s.service)} by ${s.suspendedBy}?`, "End it", (id) =>
-        call("Authority/ResumeServices", { ...request, requestId: id }, signal),
+      confirm(
+        `End the suspension of ${spell(s.service)} by ${s.suspendedBy}?`,
+        "End it",
+        "That suspension is over, but another one was left standing.",
+        (id) => call("Authority/ResumeServices", { ...request, requestId: id }, signal),
       );
     const about = [named(s.suspendedBy), time(s.suspendedAt), named(s.reason)];
     return row(named(spell(s.service)), progress(s), ...about, session.mayRevoke() && button("Resume…", resume));
   }
 
-  const { map } = await call("Cluster/GetMap", {}, signal);
+  const { map } = await load(page, signal, () => call("Cluster/GetMap", {}, signal));
   const names = [...map.services.filter((s) => !s.removed).map((s) => s.name), ""];
   const which = el("select", {}, ...names.map((value) => el("option", { value }, spell(value))));
   const why = el("input", { required: true, pattern: ".*\\S.*", maxLength: 256 });
   function suspend() {
     const request = { ...scopeOf(which.value), reason: why.value.trim(), waitMs: 0 };
-    confirm(`Suspend ${spell(which.value)}, for every root?`, "Suspend now", (id) =>
-      call("Authority/SuspendServices", { ...request, requestId: id }, signal),
+    confirm(
+      `Suspend ${spell(which.value)}, for every root?`,
+      "Suspend now",
+      "The suspension was made, and has been ended since.",
+      (id) => call("Authority/SuspendServices", { ...request, requestId: id }, signal),
     );
   }
   const controls = form("filters", suspend, field("What", which), field("Why", why), el("button", {}, "Suspend…"));

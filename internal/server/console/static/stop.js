@@ -1,20 +1,25 @@
 // Revokes one carrier and its descendants, and says of such a stop what it covers.
 
 /** @import {Revocation, RootEpoch} from "./messages.js" */
-import { call, hasReason, isPassing } from "./api.js";
-import { el, fill } from "./dom.js";
+import { call, hasReason } from "./api.js";
+import { el, fill, refill } from "./dom.js";
 import { count } from "./format.js";
-import { address, epochParameters, go } from "./links.js";
-import { button, card, failure, field, form, named, notice, rootLink } from "./widgets.js";
+import { address, epochParameters, go, readEpochs } from "./links.js";
+import { progressView, rootsListing } from "./progress.js";
+import { remember } from "./report.js";
+import { onChange, watch } from "./watch.js";
+import { button, card, failedChange, field, form, heading, named, notice, rootLink } from "./widgets.js";
 
-/** A seal names no carrier. @param {string} name @param {number} carriers */
-const stopped = (name, carriers) =>
-  name ? [named(name), ` and ${count(carriers - 1, "descendant")}`] : [count(carriers, "ended carrier")];
+const REFRESH_MS = 1000;
+
+/** A seal names no carrier. @param {{carrier: string, name: string}} stop @param {number} carriers */
+const stopped = ({ carrier, name }, carriers) =>
+  carrier ? [named(name || carrier), ` and ${count(carriers - 1, "descendant")}`] : [count(carriers, "ended carrier")];
 
 /** @param {Revocation} revocation */
 const extent = ({ stop, carriers, root, epoch }) =>
   stop
-    ? [...stopped(stop.name, carriers), ", under ", rootLink(stop), `, epoch ${stop.epoch}`]
+    ? [...stopped(stop, carriers), ", under ", rootLink(stop), `, epoch ${stop.epoch}`]
     : ["All of ", rootLink({ root, epoch }), " is revoked already"];
 
 /** @param {Revocation} revocation */
@@ -22,17 +27,52 @@ export const stopNotice = (revocation) =>
   Boolean(revocation.stop) &&
   notice(
     "calm",
-    `This is ${revocation.stop?.name ? "the stop of one carrier" : "a seal"}, and no root's revoke.`,
+    `This is ${revocation.stop?.carrier ? "the stop of one carrier" : "a seal"}, and no root's revoke.`,
     "It covers ",
     extent(revocation),
     ".",
   );
 
-/** @param {RootEpoch[]} cuts */
-const pageOf = (cuts) => address(cuts.length === 1 ? "root" : "revoke", epochParameters(cuts));
+/** Follows the stops of a carrier that had several roots. @type {import("./main.js").Page} */
+export async function stopPage(page, signal, query) {
+  const request = { roots: readEpochs(query), carrier: query.get("carrier") ?? "" };
+  const body = el("div", "stack", el("p", "loading", "Loading…"));
+  const [progress, showCuts, update] = [progressView(), rootsListing(), onChange()];
+  fill(page, heading(["Stop of ", named(request.carrier)]), body);
+  await watch(page, signal, REFRESH_MS, async () => {
+    const report = remember(await call("Authority/GetStopReport", request, signal));
+    const cuts = report.revocations;
+    if (cuts.some(({ state }) => state === "live")) throw new Error("The address names a live root, and not a stop.");
+    await update(report, () =>
+      refill(
+        body,
+        notice("calm", "This is the stop of one carrier, and no root's revoke.", "It covers:", extents(cuts)),
+        progress(cuts, report),
+        card("Certificates", showCuts(cuts)),
+      ),
+    );
+    return false;
+  });
+}
 
-/** The first click only shows what would stop. @param {string} carrier @param {AbortSignal} signal */
-export function stopControls(carrier, signal) {
+/** @param {Revocation[]} cuts */
+const extents = (cuts) => cuts.map((cut) => el("div", {}, extent(cut)));
+
+/** @param {string} carrier @param {RootEpoch[]} cuts */
+const pageOf = (carrier, cuts) =>
+  cuts.length === 1
+    ? address("root", epochParameters(cuts))
+    : address("stop", [["carrier", carrier], ...epochParameters(cuts)]);
+
+/** Returns the epochs whose authority the cuts withdraw. @param {Revocation[]} cuts @returns {RootEpoch[]} */
+const epochsBehind = (cuts) => cuts.map((cut) => cut.stop ?? cut).map(({ root, epoch }) => ({ root, epoch }));
+
+/**
+ * Returns the function that offers a carrier's stop in the slot, or withdraws the offer. The first click only shows
+ * what would stop. The second names the epochs that were shown, and the node refuses it if the carrier has another.
+ * @param {HTMLElement} slot @param {string} carrier @param {AbortSignal} signal
+ */
+export function stopControls(slot, carrier, signal) {
   const [controls, problem] = [el("fieldset", "stack"), el("div", "slot")];
   const why = el("input", { required: true, pattern: ".*\\S.*", maxLength: 256 });
   const look = async () => (await call("Authority/RevokeCarrier", { carrier, dryRun: true }, signal)).revocations;
@@ -46,31 +86,55 @@ export function stopControls(carrier, signal) {
       await step();
     } catch (error) {
       if (signal.aborted) return;
-      fill(problem, failure(isPassing(error) ? "It is not confirmed. It is safe to try again." : "Refused.", error));
+      fill(problem, failedChange(error));
     }
     controls.disabled = false;
   }
 
-  async function stop() {
+  /** @param {RootEpoch[]} onlyUnder */
+  async function stop(onlyUnder) {
     try {
-      await call("Authority/RevokeCarrier", { carrier, reason: why.value.trim(), waitMs: 0 }, signal);
+      await call("Authority/RevokeCarrier", { carrier, reason: why.value.trim(), waitMs: 0, onlyUnder }, signal);
     } catch (error) {
+      if (hasReason(error, "UNAVAILABLE") && (await hasOtherRoot(onlyUnder))) {
+        // The button goes, so that a second click cannot confirm what nobody has read.
+        fill(controls, el("div", "actions", begin));
+        return fill(
+          problem,
+          notice("caution", "This carrier was rebound since the preview.", "This click stopped nothing. Look again."),
+        );
+      }
       if (!hasReason(error, "PENDING", "FORCED")) throw error;
     }
-    go(pageOf(await look()));
+    go(pageOf(carrier, await look()));
   }
 
+  /** @param {RootEpoch[]} shown */
+  const hasOtherRoot = async (shown) =>
+    epochsBehind(await look()).some(({ root, epoch }) => !shown.some((s) => s.root === root && s.epoch === epoch));
+
   async function preview() {
-    const lines = (await look()).map((revocation) => el("div", {}, extent(revocation)));
+    const cuts = await look();
     const confirm = el("button", "danger", "Revoke for good");
+    const later = "Every descendant that it spawns there before you confirm stops too.";
     fill(
       controls,
-      notice("caution", "This cannot be undone. Other carriers, and rebound descendants, run on.", lines),
-      form("filters", () => run(stop), field("Why revoke it", why), confirm),
+      notice(
+        "caution",
+        "This cannot be undone. Other carriers, and rebound descendants, run on.",
+        extents(cuts),
+        later,
+      ),
+      form("filters", () => run(() => stop(epochsBehind(cuts))), field("Why revoke it", why), confirm),
     );
   }
 
   const begin = button("Revoke this carrier…", () => run(preview));
   fill(controls, el("div", "actions", begin));
-  return card("Only this carrier", controls, problem);
+  const offer = card("Only this carrier", controls, problem);
+  return (/** @type {boolean} */ stoppable) => {
+    // A reason that is being typed, or a refusal, is not lost.
+    const inUse = controls.disabled || why.isConnected || problem.hasChildNodes();
+    refill(slot, (stoppable || inUse) && offer);
+  };
 }

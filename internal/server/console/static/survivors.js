@@ -11,6 +11,12 @@ const FIRST_ROWS = 20;
 /** @param {Revocation[]} revocations @param {"rebound" | "indeterminate" | "openPermits" | "shared"} field */
 export const total = (revocations, field) => revocations.reduce((sum, r) => sum + r[field], 0);
 
+/** As in "1 root and 2 stops". The root of a stop may well be live. @param {Revocation[]} revocations */
+export function countCuts(revocations) {
+  const kinds = Map.groupBy(revocations, ({ stop }) => (stop ? (stop.carrier ? "stop" : "seal") : "root"));
+  return Array.from(kinds, ([kind, cuts]) => count(cuts.length, kind)).join(" and ");
+}
+
 /** A carrier that several of the epochs name counts once. @param {Revocation[]} revocations @param {"rebound" | "indeterminate"} bucket */
 function survivors(revocations, bucket) {
   const ids = revocations.flatMap((r) => r.survivors.filter((s) => s.bucket === bucket).map((s) => s.carrier));
@@ -44,7 +50,7 @@ export const stateBadges = ({
     openPermits === 0 &&
     badge("waiting", "effects may still land"),
   Boolean(suspension) && shared > 0 && badge("moved", `${number(shared)} shared`),
-  Boolean(stop) && badge("calm", "stop of one carrier"),
+  Boolean(stop) && badge("calm", stop?.carrier ? "stop of one carrier" : "seal"),
   openPermits > 0 && badge("waiting", `${count(openPermits, "call")} may still land`),
   rebound > 0 && badge("moved", `${number(rebound)} rebound`),
   indeterminate > 0 && badge("bad", `${number(indeterminate)} indeterminate`),
@@ -115,7 +121,7 @@ export const unconfirmedNotice = (unconfirmed, report) =>
   unconfirmed.length > 0 &&
   notice(
     "caution",
-    `${count(unconfirmed.length, "root")} cut, and perhaps acknowledged already.`,
+    `${countCuts(unconfirmed)} cut, and perhaps acknowledged already.`,
     "The authority has a new leader, which cannot confirm that until the services answer it. An acknowledgement stands.",
     nextSteps(report),
   );

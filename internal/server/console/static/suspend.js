@@ -1,11 +1,11 @@
 // Pauses a live root, and lets it go on. What the page says of a suspension comes from the node's report at each
 // refresh, never from the answer to a click, so it is the same after a reload and for every operator.
 
-/** @import {Revocation, RootEpoch, StopReport, Suspension} from "./messages.js" */
-import { call, hasReason, isPassing, requestId, session } from "./api.js";
+/** @import {Revocation, Root, RootEpoch, StopReport, Suspension} from "./messages.js" */
+import { call, hasReason, requestId, session } from "./api.js";
 import { el, fill, refill } from "./dom.js";
 import { nextSteps } from "./report.js";
-import { button, card, failure, field, form, named, notice } from "./widgets.js";
+import { button, card, failedChange, field, form, named, notice } from "./widgets.js";
 
 // The refusals of a change that has been made all the same.
 const TAKEN = ["PENDING", "FORCED", "OVERRULED"];
@@ -33,6 +33,18 @@ const endedElsewhereNotice = (stillSuspended) =>
     el("code", "command", "rootfence audit --action resume"),
   );
 
+/** @param {string[]} services the root's @param {AbortSignal} signal */
+async function resumedNotice(services, signal) {
+  const { suspended } = (await call("Cluster/GetMap", {}, signal)).map;
+  const held = suspended?.all ? ["all services"] : services.filter((name) => suspended?.services.includes(name));
+  if (held.length === 0) return notice("good", "Resumed. The same tokens work again.");
+  return notice(
+    "caution",
+    "This root's suspension has ended.",
+    `Its effects are still refused at ${held.join(", ")}, by a suspension for every root.`,
+  );
+}
+
 /** The controls are drawn again only when a suspension changes, so a reason that is being typed stays. @param {AbortSignal} signal */
 export function suspensionView(signal) {
   const controls = el("fieldset", "slot");
@@ -59,7 +71,7 @@ export function suspensionView(signal) {
     } catch (error) {
       if (signal.aborted || drawn !== before) return;
       if (!hasReason(error, ...TAKEN)) {
-        fill(outcome, failure(isPassing(error) ? "It is not confirmed. It is safe to try again." : "Refused.", error));
+        fill(outcome, failedChange(error));
         controls.disabled = false;
         return;
       }
@@ -105,8 +117,8 @@ export function suspensionView(signal) {
     return button(`End the suspension by ${suspendedBy}…`, ask);
   }
 
-  /** @param {Revocation} revocation as the report has it @param {StopReport} report */
-  function show(revocation, report) {
+  /** @param {Root} shown with its revocation as the report has it @param {StopReport} report */
+  async function show({ revocation, services }, report) {
     const { root, epoch, state, suspension } = revocation;
     const standing = suspensionsOf(revocation);
     const now = state === "live" ? standing.map(({ number }) => number).join() : "revoked";
@@ -128,7 +140,7 @@ export function suspensionView(signal) {
       fill(controls, state === "live" && session.mayRevoke() && card("Suspension", offered));
       fill(outcome);
     }
-    const running = resumed && now === "" && notice("good", "Resumed. The same tokens work again.");
+    const running = resumed && now === "" && (await resumedNotice(services, signal));
     refill(hold, suspension ? holdNotice(suspension, report) : running);
   }
   return { elements: [hold, controls, outcome, ended], show };

@@ -9,6 +9,7 @@ import { watch } from "./watch.js";
 import { card, empty, heading, muted, named, notice, rootLink, row, table } from "./widgets.js";
 
 const REFRESH_MS = 2000;
+const MAX_HELD_ROWS = 100;
 const MEASURES = ["Effects", "Refusals", "Calls a second"];
 
 /** @typedef {{service: string, by: string}} View */
@@ -36,38 +37,54 @@ export async function topPage(page, signal, query) {
     lists,
   );
   refill(lists, el("p", "loading", "Counting…"));
+  /** @type {Traffic[]} */
+  let shown = [];
   await watch(page, signal, REFRESH_MS, async () => {
-    refill(lists, cards(await call("Authority/GetTop", view, signal), view));
+    const top = await call("Authority/GetTop", view, signal);
+    // The roots keep their places while one is aimed at, so that a link never turns into another root's.
+    const held = lists.querySelector('[aria-label="Roots"]:is(:hover, :focus-within)') ? shown : [];
+    shown = [...new Map([...held, ...top.roots].map((r) => [`${r.root}/${r.epoch}`, r])).values()].slice(
+      0,
+      MAX_HELD_ROWS,
+    );
+    refill(lists, cards(top, shown, view));
     return false;
   });
 }
 
-/** @param {Top} top @param {View} view */
-function cards({ services, roots, carriers, unreachable }, view) {
-  const missing =
+/** @param {Top} top @param {Traffic[]} shown the roots, in the order of their rows @param {View} view */
+function cards({ services, roots, carriers, unreachable }, shown, view) {
+  const missing = el(
+    "div",
+    "slot",
     unreachable.length > 0 &&
-    notice("bad", `No counts came from ${unreachable.join(", ")}.`, "The calls that were served there are missing.");
+      notice("bad", `No counts came from ${unreachable.join(", ")}.`, "The calls that were served there are missing."),
+  );
   if (services.length === 0) return [missing, empty("No calls", "No effect or refusal is in the nodes' samples.")];
+  const rootRows = shown.map((traffic) => rootRow(traffic, roots.includes(traffic)));
+  const unsorted =
+    shown.some((traffic, i) => traffic !== roots[i]) &&
+    el("div", "footer", muted("These rows keep their places while the pointer or the focus is on them."));
   const serviceRows = services.map((traffic) => {
     const [service = ""] = traffic.services;
     return row(el("a", { href: addressOf({ ...view, service }) }, named(service)), ...measures(traffic));
   });
   return [
     missing,
-    card("Roots", table(["Root", ...MEASURES, "State"], roots.map(rootRow))),
+    card("Roots", table(["Root", ...MEASURES, "State"], rootRows), unsorted),
     card("Carriers", table(["Carrier", ...MEASURES, "Services"], carriers.map(carrierRow))),
     card("Services", table(["Service", ...MEASURES], serviceRows)),
   ];
 }
 
-/** @param {Traffic} traffic */
-function rootRow(traffic) {
+/** @param {Traffic} traffic @param {boolean} isCurrent it is in the newest answer */
+function rootRow(traffic, isCurrent) {
   /** @param {string} page @param {string} text */
   const step = (page, text) => [" ", el("a", { href: address(page, epochParameters([traffic])) }, text)];
   const [live, suspended] = [traffic.state === "live", traffic.state === "suspended"];
   const steps = [live && step("root", "Suspend…"), (live || suspended) && step("revoke", "Revoke…")].flat();
-  return row(rootLink(traffic), ...measures(traffic), [
-    traffic.state || muted("unknown"),
+  return row(rootLink(traffic), ...(isCurrent ? measures(traffic) : MEASURES.map(() => "")), [
+    isCurrent ? traffic.state || muted("unknown") : "unlisted",
     ...(session.mayRevoke() ? steps : []),
   ]);
 }

@@ -7,7 +7,7 @@ import { el, fill, refill } from "./dom.js";
 import { number } from "./format.js";
 import { address, epochParameters } from "./links.js";
 import { MAX_INDENT, matching, outline, unfolded } from "./outline.js";
-import { fate, holderAndFate, keeperOf } from "./report.js";
+import { fate, hasStopped, holderAndFate, isCutEverywhere, keeperOf } from "./report.js";
 import { badge, button, empty, listing, mark, muted, named, rootLink, row, status, TONES } from "./widgets.js";
 
 const FIRST_ROWS = 200;
@@ -161,7 +161,7 @@ class Tree {
       ),
     );
     const state = [
-      carrier.bucket ? status(carrier.bucket) : liveBadge(carrier),
+      ...(carrier.bucket ? [status(carrier.bucket)] : liveBadges(carrier)),
       carrier.stop && rootLink({ root: carrier.stop, epoch: 1 }),
       carrier.finished && badge("calm", "finished"),
       carrier.ended && badge("calm", `${carrier.ended} earlier`),
@@ -181,9 +181,17 @@ class Tree {
   }
 }
 
-/** @param {Carrier} carrier */
-const liveBadge = ({ stop, shared }) =>
-  badge(stop ? "caution" : "calm", `${stop ? "revoked" : "live"}${shared ? ", shared" : ""}`);
+/** A carrier is plainly "revoked" only once it is known that nothing of it can land. @param {Carrier} carrier */
+function liveBadges({ id, stop, stopState, shared }) {
+  if (!stop) return [badge("calm", shared ? "live, shared" : "live")];
+  if (shared && !isCutEverywhere(id)) {
+    const keeper = keeperOf(id);
+    return [badge("moved", "revoked here"), el("div", {}, keeper ? fate(keeper) : "may still act under another root")];
+  }
+  const isQuiet = stopState === "acknowledged" && (!shared || hasStopped(id));
+  const tone = stopState === "forced" ? "bad" : "waiting";
+  return [badge("caution", "revoked"), !isQuiet && badge(tone, "effects may still land")];
+}
 
 /** A fold never hides that something below it runs on, or is not known. @param {Line} line */
 const foldedCounts = ({ below, rebound, indeterminate }) => [

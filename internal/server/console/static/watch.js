@@ -7,6 +7,7 @@ import { failure, notice } from "./widgets.js";
 
 // After this long without an answer, what the page shows may no longer be true.
 export const LATE_MS = 3000;
+const RETRY_MS = 2000;
 
 /**
  * Calls refresh until it returns true or the page is left. A passing error is shown above the old
@@ -43,6 +44,22 @@ export async function watch(page, signal, intervalMs, refresh) {
     // Resting at least as long as the refresh took keeps a large one from occupying the node.
     await new Promise((resume) => setTimeout(resume, Math.max(intervalMs, performance.now() - began)));
   }
+}
+
+/**
+ * Returns what a page needs before it can begin, and tries for as long as watch would.
+ * @template Value
+ * @param {HTMLElement} page @param {AbortSignal} signal @param {() => Promise<Value>} read @returns {Promise<Value>}
+ */
+export async function load(page, signal, read) {
+  /** @type {Value | undefined} */
+  let value;
+  await watch(page, signal, RETRY_MS, async () => {
+    value = await read();
+    return true;
+  });
+  signal.throwIfAborted();
+  return /** @type {Value} */ (value);
 }
 
 /** Returns a function that draws a value only if it differs from the last, so that focus and selection survive a refresh. */

@@ -2,7 +2,7 @@
 
 /** @import {Child} from "./dom.js" */
 /** @import {Bucket, RootEpoch, State} from "./messages.js" */
-import { ApiError } from "./api.js";
+import { ApiError, isPassing } from "./api.js";
 import { el, refill } from "./dom.js";
 import { number } from "./format.js";
 import { address, epochParameters } from "./links.js";
@@ -96,6 +96,10 @@ export const failure = (title, error, ...more) =>
     ),
     more,
   );
+
+/** Tells a change that was refused from one that may have been made. @param {unknown} error @param {Child[]} more */
+export const failedChange = (error, ...more) =>
+  failure(isPassing(error) ? "It is not confirmed. It is safe to try again." : "Refused.", error, ...more);
 
 /** @param {string} title @param {Child[]} hint */
 export const empty = (title, ...hint) => el("div", "empty", el("strong", {}, title), el("p", {}, hint));
