@@ -126,13 +126,20 @@ export const unconfirmedNotice = (unconfirmed, report) =>
     nextSteps(report),
   );
 
+/** A whole report shows which shared carriers all their roots have cut. @param {Revocation[]} pending @param {StopReport} report */
+function mayGoOn(pending, { revocations, shared, partial }) {
+  const reported = new Set(revocations.map((r) => `${r.root}/${r.epoch}`));
+  const isWhole = !partial && pending.every((r) => r.shared === 0 || reported.has(`${r.root}/${r.epoch}`));
+  return Math.min(total(pending, "shared"), isWhole ? shared.filter(({ keeper }) => keeper).length : Infinity);
+}
+
 /** Says what is already fenced, what may still land, and what to run. @param {Revocation[]} pending @param {StopReport} report */
 export function pendingNotice(pending, report) {
   if (pending.length === 0) return false;
   const waits = pending.flatMap((r) => r.waitingOn);
   const unfenced = [...new Set(waits.filter(({ step }) => step === "fence").map(({ service }) => service))].sort();
   const fenced = [...new Set(pending.flatMap((r) => r.fencedServices))].filter((s) => !unfenced.includes(s)).sort();
-  const [calls, shared] = [total(pending, "openPermits"), total(pending, "shared")];
+  const [calls, shared] = [total(pending, "openPermits"), mayGoOn(pending, report)];
   const start = fenced.length > 0 ? `Fenced at ${fenced.join(", ")}` : "Cut";
   const stage = unfenced.length > 0 ? `${start}, but effects may still land at ${unfenced.join(", ")}` : "Fenced";
   return notice(
