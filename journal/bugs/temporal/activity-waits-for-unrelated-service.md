@@ -12,6 +12,6 @@ This came with [the waits that cost no history](suspended-service-terminates-wid
 The note also counts the waits that ended without a resume, and only those make the next wait longer. A service that hears of a resume late, or a second suspension of the root, therefore costs about 15 s.
 To list the services in the refusal would have needed a call to the cluster within the activity's own timeout.
 
-**Cost.** While only some services are suspended, each attempt of a wait also reads its root. Without a note every such wait lasts about 15 s, and only the pauses between waits grow, as in 0.6.0. That is so under a workflow worker of 0.6.0, and for an activity whose converter or output type takes no text.
+**Cost.** While only some services are suspended, each attempt of a wait also reads its root. Without a note every such wait lasts about 15 s, and only the pauses between waits grow, as in 0.6.0. That is so under a workflow worker of 0.6.0, and for an activity whose converter takes no text.
 
 **Test.** test/cases/connectors/activity-waits-for-unrelated-service.py, and typescript-activity-waits-for-unrelated-service.py beside it.

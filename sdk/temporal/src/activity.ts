@@ -1,7 +1,7 @@
 // Gives an activity its token, and tells Temporal what a refusal means.
 import { AsyncLocalStorage } from "node:async_hooks";
 import { createHash, randomUUID } from "node:crypto";
-import type { Context } from "@temporalio/activity";
+import { CompleteAsyncError, type Context } from "@temporalio/activity";
 import { ApplicationFailure } from "@temporalio/common";
 import type { ActivityInboundCallsInterceptor } from "@temporalio/worker";
 import { Voided } from "rootfence";
@@ -42,7 +42,7 @@ export function activityKey(name: string): string {
 
 export function activityInterceptor(
   carriers: Carriers,
-  exempt: boolean,
+  { exempt, hasOutputType }: { exempt: boolean; hasOutputType: boolean },
   context: Context,
 ): ActivityInboundCallsInterceptor {
   const { activityType, attempt, workflowExecution } = context.info;
@@ -65,7 +65,7 @@ export function activityInterceptor(
         .finally(heartbeatMeanwhile(context));
       if (lineage.wait || activityType === watchType) {
         const note = await awaitResume(spawned.then((token) => checkResumed(carriers, token, lineage, context)));
-        if (activityType !== watchType) return note;
+        if (activityType !== watchType) return hasOutputType ? completeUntyped(context, note) : note;
         // A watch says that it has had to wait.
         return attempt > 1 ? true : undefined;
       }
@@ -104,6 +104,16 @@ async function awaitResume(check: Promise<string | undefined>): Promise<string |
     if (!reasonAmong(error, "SUSPENDED")) throw endingRetries(error);
     throw ApplicationFailure.create({ message: (error as Error).message, type: "SUSPENDED", category: "BENIGN" });
   }
+}
+
+/** The worker would pass a wait's result through its activity's output type, which may refuse it. A client does not. */
+async function completeUntyped(context: Context, note: string | undefined): Promise<void> {
+  try {
+    await context.client.activity.complete(context.info.taskToken, note);
+  } catch {
+    return; // The type may accept an empty result. If not, the wait is retried.
+  }
+  throw new CompleteAsyncError();
 }
 
 /** The local activity that returns a child's own lineage. */

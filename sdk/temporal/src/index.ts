@@ -18,6 +18,7 @@ import type {
   WorkflowClientInterceptor,
   WorkflowStartInput,
 } from "@temporalio/client";
+import type { ActivityFunctionWithOptions } from "@temporalio/common";
 import type { BundleOptions, BundlerPlugin, WorkerOptions, WorkerPlugin } from "@temporalio/worker";
 import { type Client, RootfenceError } from "rootfence";
 import { activityInterceptor, isRevoked, spawnChild, unenteredChild } from "./activity.js";
@@ -82,12 +83,19 @@ export class Fence implements ClientPlugin, WorkerPlugin, BundlerPlugin {
   }
 
   configureWorker(options: WorkerOptions): WorkerOptions {
-    const intercept = (context: ActivityContext) => ({
-      inbound: activityInterceptor(this.#carriers, this.exempt.includes(context.info.activityType), context),
-    });
+    let registered: Record<string, Partial<ActivityFunctionWithOptions>> = {};
+    const intercept = (context: ActivityContext) => {
+      const type = context.info.activityType;
+      const { typeInfo } = (registered[type] ?? registered.default)?.activityDefinitionOptions ?? {};
+      const traits = { exempt: this.exempt.includes(type), hasOutputType: Boolean(typeInfo?.outputType) };
+      return { inbound: activityInterceptor(this.#carriers, traits, context) };
+    };
     const activity = [...(options.interceptors?.activity ?? []), intercept];
     const client = this.#clientInterceptors(options, options.interceptors?.client);
-    const addActivities = (last: WorkerOptions) => this.#addActivities(last);
+    const addActivities = (last: WorkerOptions) => {
+      registered = { ...last.activities };
+      return this.#addActivities(last);
+    };
     // Worker.create is going through a list of its own, so this runs once every other plugin has added its activities.
     options.plugins?.push({ name: "rootfence activities", configureWorker: addActivities });
     const intercepted = { ...options, interceptors: { ...options.interceptors, activity, client } };

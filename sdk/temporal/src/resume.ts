@@ -8,8 +8,6 @@ import { type Lineage, watchType } from "./lineage.js";
 
 /** Stands among the suspended services for the carrier's root. No service has this name. */
 const suspendedRoot = "its root";
-/** Stands there once a wait has returned a note. A further attempt shows that the activity's output type refuses text. */
-const noted = "its note";
 
 /** What one attempt of a wait knows about the services of its token. */
 export interface ServiceWait {
@@ -70,7 +68,5 @@ export async function checkResumed(
     context.heartbeat(suspended);
     throw new RootfenceError("SUSPENDED", `the services ${JSON.stringify(suspended)} are suspended`);
   }
-  const next = before.includes(noted) ? undefined : noteOf(wait);
-  if (next) context.heartbeat([noted]);
-  return next;
+  return noteOf(wait);
 }
