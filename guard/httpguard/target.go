@@ -48,7 +48,7 @@ func checkRequestLine(r *http.Request) error {
 		return reason.Invalid.Errorf(`the target has a "#", which servers read in different ways; write it as %%23`)
 	case r.URL.Path == outsidePath:
 		return errOutside
-	case gate.URLHoldsToken(r.RequestURI):
+	case gate.HoldsToken(r.RequestURI):
 		return reason.Invalid.Errorf("the URL holds a carrier's token, which the API must not get; "+
 			"send it only as %s, or in the header that has the API's key", gate.TokenHeader)
 	}

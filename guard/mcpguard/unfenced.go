@@ -16,7 +16,7 @@ import (
 
 // lacksToken is false of a request whose token is misplaced. Its agent means to be fenced.
 func (q *request) lacksToken() bool {
-	return gate.LacksToken(q.header) && !gate.HoldsToken(string(q.params["_meta"])) &&
+	return gate.LacksToken(q.header) && !gate.MayHoldToken(string(q.params["_meta"])) &&
 		!gate.BodyHoldsToken(q.params["arguments"])
 }
 

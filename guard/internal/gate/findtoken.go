@@ -68,7 +68,7 @@ func TakeToken(r *http.Request, takesKey func(name string) bool) {
 			r.Header.Set(TokenHeader, text)
 		}
 	}
-	if r.Header[TokenHeader] == nil && URLHoldsToken(r.RequestURI) {
+	if r.Header[TokenHeader] == nil && HoldsToken(r.RequestURI) {
 		r.Header.Set(TokenHeader, "")
 	}
 	for name, text := range found {
@@ -80,7 +80,7 @@ func TakeToken(r *http.Request, takesKey func(name string) bool) {
 
 // tokenIn returns the token that a header has as its key, or "".
 func tokenIn(value string) string {
-	if !HoldsToken(value) {
+	if !MayHoldToken(value) {
 		return ""
 	}
 	basic := http.Request{Header: http.Header{"Authorization": {value}}}
@@ -106,21 +106,21 @@ func LacksToken(header http.Header) bool {
 	return true
 }
 
-// HoldsToken reports whether a short text, such as a header, has any part that begins as a token does.
+// MayHoldToken reports whether a short text, such as a header, has any part that begins as a token does.
 // The part may be escaped, or in base64.
-func HoldsToken(text string) bool {
+func MayHoldToken(text string) bool {
 	text = unescape(text)
 	return slices.ContainsFunc(prefixSpellings, func(prefix string) bool { return strings.Contains(text, prefix) })
 }
 
-// URLHoldsToken wants a token's claims and their dot too. An agent cannot choose the name of a file or the cursor of
+// HoldsToken wants a token's claims and their dot too. An agent cannot choose the name of a file or the cursor of
 // a page, and one in some millions has the prefix by chance.
-func URLHoldsToken(target string) bool {
-	if !HoldsToken(target) {
+func HoldsToken(text string) bool {
+	if !MayHoldToken(text) {
 		return false
 	}
-	target = unescape(target)
-	for _, run := range base64Run.FindAllString(urlAlphabet.Replace(target), -1) {
+	text = unescape(text)
+	for _, run := range base64Run.FindAllString(urlAlphabet.Replace(text), -1) {
 		for skipped := range 4 {
 			// What comes before an error is returned with it.
 			if decoded, _ := base64.RawStdEncoding.DecodeString(run[skipped:]); tokenStart.Match(decoded) {
@@ -128,7 +128,7 @@ func URLHoldsToken(target string) bool {
 			}
 		}
 	}
-	return tokenStart.MatchString(target)
+	return tokenStart.MatchString(text)
 }
 
 func unescape(text string) string {

@@ -48,6 +48,7 @@ func TestATokenIsTakenOrRefusesItsRequest(t *testing.T) {
 		{"/v1/" + base64.RawURLEncoding.EncodeToString([]byte("??>~"+own)) + "/send", "", refused},
 		{"/files/" + strings.ReplaceAll(own, ".", "%2E") + ".json", "", refused},
 		{"/search?q=" + token.Prefix, "", unfenced},
+		{"/", "X-Request-Id: Zk3" + token.Prefix + "x8QmT0aLw-5yHcVd2NpRs7uJ", unfenced},
 		{"/files/" + token.Prefix + "notes.txt", "", unfenced},
 		{"/orders?cursor=Zk3" + token.Prefix + "x8QmT0aLw-5yHcVd2NpRs7uJ", "", unfenced},
 		{"/orders?cursor=" + inBase64(token.Prefix+" is how a token begins, and this is none"), "", unfenced},

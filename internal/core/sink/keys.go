@@ -1,8 +1,7 @@
 package sink
 
 import (
-	"bytes"
-
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -12,7 +11,4 @@ var ErrSecretInKey = reason.Invalid.Errorf("the idempotency key holds a token or
 	"read in the ledger; make the key from something else")
 
 // KeyHoldsSecret reports an idempotency key that no new effect may have. An earlier effect's key still gets its replay.
-func KeyHoldsSecret(key []byte) bool {
-	mayHold := bytes.Contains(key, []byte("rft1_")) || bytes.Contains(key, []byte("rfk_"))
-	return mayHold && revocation.Reason(string(key)) != string(key)
-}
+func KeyHoldsSecret(key []byte) bool { return revocation.HoldsOwnSecret(codec.View(key)) }

@@ -43,7 +43,7 @@ func (a *Server) SettlePermit(ctx context.Context, r *apiv1.SettlePermitRequest)
 		return nil, err
 	}
 	op := sinkapi.OpOn(permits[0].ID, sink.Settle)
-	op.Outcome, op.ExternalRef, op.Payload = outcome, codec.BytesOf(revocation.Reason(r.ExternalRef)), r.Result
+	op.Outcome, op.ExternalRef, op.Payload = outcome, codec.BytesOf(revocation.Reference(r.ExternalRef)), r.Result
 	return a.sendForPerson(ctx, permits[0].partition, op, actor, r.Note)
 }
 
@@ -55,7 +55,7 @@ func (a *Server) AmendOutcome(ctx context.Context, r *apiv1.AmendOutcomeRequest)
 	}
 	op := sink.Op{
 		Kind: sink.Amend, Key: codec.BytesOf(r.Key),
-		Outcome: ident.ParseOutcome(r.Outcome), ExternalRef: codec.BytesOf(revocation.Reason(r.ExternalRef)),
+		Outcome: ident.ParseOutcome(r.Outcome), ExternalRef: codec.BytesOf(revocation.Reference(r.ExternalRef)),
 	}
 	if op.Outcome != ident.Committed && op.Outcome != ident.Failed {
 		return nil, reason.Invalid.Errorf("an outcome cannot be amended to %.40q; use committed or failed", r.Outcome)

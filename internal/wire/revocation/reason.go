@@ -12,8 +12,11 @@ import (
 )
 
 var (
-	// secret needs a length below which nothing gives access, since a name may well have such a prefix in it.
-	secret = regexp.MustCompile(`(rft1_|rfk_)[\w.~-]{31,}[\w-]`)
+	// likeSecret also finds a secret that is mistyped or cut short. A random id can match it, so it is only for prose.
+	likeSecret = regexp.MustCompile(`(rft1_|rfk_)[\w.~-]{31,}[\w-]`)
+	// secret is a whole API key, or a token up to its first MAC at least. Anyone can add a token's checksum.
+	secret = regexp.MustCompile(
+		`rfk_[0-9a-f]{64}|rft1_[\w-]{22,}\.[\w-]+(~|%7[Ee])[\w-]{22}(([\w.~-]|%7[Ee])*[\w-])?`)
 	// dotted has any JSON Web Token, along with the words that a dot joins to it.
 	dotted = regexp.MustCompile(`[\w-]+(\.[\w-]+){2,}`)
 )
@@ -22,7 +25,7 @@ var (
 // API key and JSON Web Token. Auditors read it, and a pasted secret may still work. The text never grows.
 func Reason(given string) string {
 	if mayHoldOwnSecret(given) {
-		given = secret.ReplaceAllString(given, "${1}…")
+		given = likeSecret.ReplaceAllString(given, "${1}…")
 	}
 	if strings.Count(given, ".") >= 2 {
 		given = dotted.ReplaceAllStringFunc(given, hideWebToken)
@@ -32,6 +35,45 @@ func Reason(given string) string {
 
 func mayHoldOwnSecret(text string) bool {
 	return strings.Contains(text, "rft1_") || strings.Contains(text, "rfk_")
+}
+
+// HoldsOwnSecret reports whether a text has a token or an API key, in a form that could give access.
+func HoldsOwnSecret(text string) bool { return mayHoldOwnSecret(text) && secret.MatchString(text) }
+
+func holdsSecret(text string) bool { return HoldsOwnSecret(text) || holdsWebToken(text) }
+
+// holdsWebToken wants a header before the claims, since an id may have an encoded object between its dots.
+func holdsWebToken(text string) bool {
+	if strings.Count(text, ".") < 2 {
+		return false
+	}
+	for _, word := range dotted.FindAllString(text, -1) {
+		parts := strings.Split(word, ".")
+		for i := 1; i < len(parts)-1; i++ {
+			if encodesObject(parts[i]) && endsInWebTokenHeader(parts[i-1]) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// endsInWebTokenHeader tries each alignment of base64, since other letters may stand straight before the header.
+func endsInWebTokenHeader(part string) bool {
+	for skipped := range min(4, len(part)) {
+		if text, _ := base64.RawURLEncoding.DecodeString(part[skipped:]); strings.Contains(string(text), `"alg"`) {
+			return true
+		}
+	}
+	return false
+}
+
+// Reference is Reason for an id that a person gives. It stays as it is unless it really has a secret.
+func Reference(given string) string {
+	if holdsSecret(given) {
+		return Reason(given)
+	}
+	return given
 }
 
 // Blot is Reason for a text that programs compare, and that must not be refused. Each token or API key gives way to
@@ -49,9 +91,9 @@ func Blot(given string) string {
 	})
 }
 
-// CheckNoSecret refuses a name that Reason would change. A masked name could be another's.
+// CheckNoSecret refuses a name with a token, an API key or a JSON Web Token. A masked name could be another's.
 func CheckNoSecret(what, name string) error {
-	if Reason(name) == name {
+	if !holdsSecret(name) {
 		return nil
 	}
 	return reason.Invalid.Errorf("%s has a token or an API key in it, which auditors could read; leave that out", what)
