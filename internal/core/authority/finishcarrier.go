@@ -43,21 +43,28 @@ func (m *machine) finishCarrier(f *pb.FinishCarrier) result {
 // takeFinishCarrier queues the finish with its root's live work, so that agents cannot delay a revoke with it.
 func (r *role) takeFinishCarrier(f *pb.FinishCarrier, reply replica.Answer[*pb.OtherRoots]) {
 	root, carrier := ident.Root(f.Root), ident.CarrierFromKey(f.Carrier)
+	others := &pb.OtherRoots{}
+	plan := func() (result, bool) {
+		res, writes := r.planFinishCarrier(f)
+		others.OnlyChecked = f.OnlyCheckShared && res.refusal == nil &&
+			(root != carrier.Birth || len(r.holding(carrier).GetHolders()) > 0)
+		return res, writes && !others.OnlyChecked
+	}
 	done := func(res result) {
-		others := &pb.OtherRoots{}
 		if res.refusal == nil && root == carrier.Birth {
 			others.Roots = slices.Clone(r.holding(carrier).GetHolders())
 		}
 		reply(others, res.refusal)
 	}
-	decide(r.loop, func() (result, bool) { return r.planFinishCarrier(f) }, done, func() {
+	decide(r.loop, plan, done, func() {
 		if err := r.checkVersion(topology.SixthVersion); err != nil {
 			reply(nil, err)
 		} else if r.leader.LowOnDisk() {
 			reply(nil, errLowOnDisk)
 		} else {
-			entry := &pb.ShardEntry{Command: &pb.ShardEntry_FinishCarrier{FinishCarrier: f}}
-			r.submitLive(root, schedule.Cost(1, proto.Size(f)), command{entry: entry, applied: done})
+			finish := &pb.FinishCarrier{Root: f.Root, Carrier: f.Carrier}
+			entry := &pb.ShardEntry{Command: &pb.ShardEntry_FinishCarrier{FinishCarrier: finish}}
+			r.submitLive(root, schedule.Cost(1, proto.Size(finish)), command{entry: entry, applied: done})
 		}
 	})
 }

@@ -150,26 +150,32 @@ func (a *Server) FinishCarrier(
 	if carrier.Ordinal == 0 {
 		return nil, reason.Forbidden.Errorf("this is a root's own token; send it to Finish, which ends the whole run")
 	}
-	finishUnder := func(root ident.Root) (*pb.OtherRoots, error) {
-		request := &pb.FinishCarrier{Root: []byte(root), Carrier: carrier.Key()}
+	finishUnder := func(root ident.Root, onlyCheckShared bool) (*pb.OtherRoots, error) {
+		request := &pb.FinishCarrier{Root: []byte(root), Carrier: carrier.Key(), OnlyCheckShared: onlyCheckShared}
 		return relay.Ask(ctx, a.config.Caller, request, &relay.Call{To: a.shardOf(root.Name()), Writes: true})
 	}
-	others, err := finishUnder(carrier.Birth)
+	finishElsewhere := func(others *pb.OtherRoots) []error {
+		return relay.Concurrently(len(others.Roots), func(i int) error {
+			_, err := finishUnder(ident.Root(others.Roots[i]), others.OnlyChecked)
+			return err
+		})
+	}
+	// SUSPENDED says that nothing was done, so every root is asked before any records the finish.
+	others, err := finishUnder(carrier.Birth, a.config.Caller.Map().ClusterVersion() >= topology.SeventhVersion)
+	if err == nil && others.OnlyChecked {
+		for _, refusal := range finishElsewhere(others) {
+			if errors.Is(refusal, reason.Suspended) {
+				return nil, refusal
+			}
+		}
+		others, err = finishUnder(carrier.Birth, false)
+	}
 	if err != nil {
 		return nil, err
 	}
-	failures := relay.Concurrently(len(others.Roots), func(i int) error {
-		_, err := finishUnder(ident.Root(others.Roots[i]))
-		return err
-	})
-	isSuspended := func(err error) bool { return errors.Is(err, reason.Suspended) }
-	why, failure := reason.OutcomeUnknown, relay.LeastSettled(slices.DeleteFunc(slices.Clone(failures), isSuspended))
-	if failure == nil {
-		why, failure = reason.Suspended, relay.LeastSettled(failures)
-	}
-	if failure != nil {
-		return nil, why.Errorf(
-			"not every root of the carrier has recorded its finish (%s); try again", reason.ToProto(failure).Message)
+	if err := relay.LeastSettled(finishElsewhere(others)); err != nil {
+		return nil, reason.OutcomeUnknown.Errorf(
+			"not every root of the carrier has recorded its finish (%s); try again", reason.ToProto(err).Message)
 	}
 	return &apiv1.FinishCarrierResponse{Carrier: carrier.String()}, nil
 }

@@ -753,11 +753,13 @@ func (x *StopState) GetPartial() bool {
 
 // To the root's shard, from one who has shown the carrier's token. Reply: OtherRoots.
 type FinishCarrier struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
-	Carrier       []byte                 `protobuf:"bytes,2,opt,name=carrier,proto3" json:"carrier,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Root    []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Carrier []byte                 `protobuf:"bytes,2,opt,name=carrier,proto3" json:"carrier,omitempty"`
+	// If the carrier has several roots, the shard only says whether it would refuse. Since version 7, and never logged.
+	OnlyCheckShared bool `protobuf:"varint,3,opt,name=only_check_shared,json=onlyCheckShared,proto3" json:"only_check_shared,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FinishCarrier) Reset() {
@@ -804,10 +806,19 @@ func (x *FinishCarrier) GetCarrier() []byte {
 	return nil
 }
 
+func (x *FinishCarrier) GetOnlyCheckShared() bool {
+	if x != nil {
+		return x.OnlyCheckShared
+	}
+	return false
+}
+
 // From a carrier's birth root: the roots that it has been rebound to.
 type OtherRoots struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Roots         [][]byte               `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Roots [][]byte               `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
+	// Nothing was recorded, because of only_check_shared.
+	OnlyChecked   bool `protobuf:"varint,2,opt,name=only_checked,json=onlyChecked,proto3" json:"only_checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -847,6 +858,13 @@ func (x *OtherRoots) GetRoots() [][]byte {
 		return x.Roots
 	}
 	return nil
+}
+
+func (x *OtherRoots) GetOnlyChecked() bool {
+	if x != nil {
+		return x.OnlyChecked
+	}
+	return false
 }
 
 var File_rootfence_internal_v1_stops_proto protoreflect.FileDescriptor
@@ -907,13 +925,15 @@ const file_rootfence_internal_v1_stops_proto_rawDesc = "" +
 	"\vother_roots\x18\x02 \x03(\fR\n" +
 	"otherRoots\x12\x1c\n" +
 	"\tabandoned\x18\x03 \x01(\bR\tabandoned\x12\x18\n" +
-	"\apartial\x18\x05 \x01(\bR\apartialJ\x04\b\x04\x10\x05\"=\n" +
+	"\apartial\x18\x05 \x01(\bR\apartialJ\x04\b\x04\x10\x05\"i\n" +
 	"\rFinishCarrier\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
-	"\acarrier\x18\x02 \x01(\fR\acarrier\"\"\n" +
+	"\acarrier\x18\x02 \x01(\fR\acarrier\x12*\n" +
+	"\x11only_check_shared\x18\x03 \x01(\bR\x0fonlyCheckShared\"E\n" +
 	"\n" +
 	"OtherRoots\x12\x14\n" +
-	"\x05roots\x18\x01 \x03(\fR\x05rootsB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
+	"\x05roots\x18\x01 \x03(\fR\x05roots\x12!\n" +
+	"\fonly_checked\x18\x02 \x01(\bR\vonlyCheckedB1Z/github.com/rootfence/rootfence/internal/wire/pbb\x06proto3"
 
 var (
 	file_rootfence_internal_v1_stops_proto_rawDescOnce sync.Once
