@@ -32,13 +32,13 @@ func (a *Server) ConfirmEnded(ctx context.Context, r *apiv1.ConfirmEndedRequest)
 	if err := cmp.Or(calls.addAttempts(m, r.AttemptIds), calls.addLost(m, r)); err != nil {
 		return nil, err
 	}
-	partitions := slices.Collect(maps.Keys(calls))
+	partitions, note := slices.Collect(maps.Keys(calls)), revocation.Reason(r.Note)
 	send := func(dryRun bool) error {
 		return relay.LeastSettled(relay.Concurrently(len(partitions), func(i int) error {
 			own := calls[partitions[i]]
 			word := &pb.ConfirmEnded{
 				AttemptIds: own.attemptIDs, LostCalls: own.lost, Actor: actor, DryRun: dryRun,
-				Note: revocation.Reason(r.Note),
+				Note: note,
 			}
 			call := &relay.Call{To: partitions[i], Writes: !dryRun, Allowed: a.stillHas(ctx, access.Revoker)}
 			_, err := relay.Ask(ctx, a.config.Caller, word, call)
@@ -50,7 +50,7 @@ func (a *Server) ConfirmEnded(ctx context.Context, r *apiv1.ConfirmEndedRequest)
 		return nil, err
 	}
 	if err = send(false); err == nil && r.AllLost && m.ClusterVersion() >= topology.SeventhVersion {
-		word := &pb.ChangeServiceSuspensions_ConfirmAllLost{ConfirmAllLost: r.Note}
+		word := &pb.ChangeServiceSuspensions_ConfirmAllLost{ConfirmAllLost: note}
 		_, err = relay.Ask(ctx, a.config.Caller, &pb.ChangeServiceSuspensions{Actor: actor, Change: word},
 			&relay.Call{To: a.controlGroup(), Writes: true, Allowed: a.stillHas(ctx, access.Revoker)})
 	}
