@@ -158,9 +158,7 @@ func writeRestored(w io.Writer, s *generations.Source) {
 	}
 	if commands := setupCommands(s.RestorePoint); len(commands) > 0 {
 		say(w, "The lost cluster had these. Check each, and run it before you reauthorize a root:")
-		for _, words := range commands {
-			writeCommand(w, words)
-		}
+		writeCommands(w, commands)
 	}
 	say(w, "")
 }
@@ -194,16 +192,33 @@ func writeGaps(w io.Writer, s *generations.Source) {
 	}
 }
 
-// writeCommand makes a comment of one that would not do as it is.
-func writeCommand(w io.Writer, words []string) {
-	line := "rootfence"
-	for _, word := range words {
-		line += " " + stopreport.ShellQuote(word)
+// writeCommands makes a comment of each command that would not do as it is, and of those that must come after it.
+func writeCommands(w io.Writer, commands [][]string) {
+	var heldBack []string
+	for _, words := range commands {
+		line := "rootfence"
+		for _, word := range words {
+			line += " " + stopreport.ShellQuote(word)
+		}
+		var needs []string
+		if heldBack != nil && mustFollow(words, heldBack) {
+			needs = append(needs, "run the command above")
+		}
+		if strings.Contains(line, secreturl.Hidden) {
+			needs = append(needs, "put back what is "+secreturl.Hidden)
+		}
+		if len(needs) > 0 {
+			line, heldBack = "# "+line+"    # first "+strings.Join(needs, ", and "), words
+		}
+		say(w, "  %s", line)
 	}
-	if strings.Contains(line, secreturl.Hidden) {
-		line = "# " + line + "    # first put back what is " + secreturl.Hidden
-	}
-	say(w, "  %s", line)
+}
+
+// mustFollow reports that a command means something else without an earlier one. A declaration is about the upstream
+// that is set, and the order of the trusts decides an identity's name.
+func mustFollow(command, earlier []string) bool {
+	noun, name := command[0], command[2]
+	return noun == earlier[0] && (noun == "identity" || noun == "service" && name == earlier[2])
 }
 
 // setupCommands returns the commands that would set a cluster up as the restore point's was.
