@@ -2,8 +2,8 @@
 //
 // A directory holds one cluster, which is bootstrapped once, keeps its ports and
 // is run by one process at a time. Its cluster.json appears only when every group
-// has a leader and every partition a current view. No process that a Cluster
-// started outlives the process that holds the Cluster.
+// has a leader and every partition a current view, or when a person must vouch for
+// copied files. No process that a Cluster started outlives the process that holds the Cluster.
 package local
 
 import (
@@ -128,12 +128,15 @@ func (c *Cluster) start(ctx context.Context) error {
 			return err
 		}
 	}
+	stopWatching := c.watchForCopies(ctx)
+	defer stopWatching()
 	if err := c.runEdges(ctx, plan); err != nil {
 		return err
 	}
 	if err := c.WaitReady(ctx); err != nil {
 		return err
 	}
+	stopWatching()
 	if err := c.setWebhook(ctx); err != nil {
 		return err
 	}
@@ -165,7 +168,9 @@ func (c *Cluster) currentFile() *client.ClusterFile {
 	}
 	file.Edges = slices.Clone(file.Edges)
 	for i, edge := range file.Edges {
-		file.Edges[i].PID = c.processes[edge.Name].command.Process.Pid
+		if p := c.processes[edge.Name]; p != nil {
+			file.Edges[i].PID = p.command.Process.Pid
+		}
 	}
 	for i, upstream := range file.Upstreams {
 		file.Upstreams[i].PID = c.processes[upstreamName(upstream.Service)].command.Process.Pid

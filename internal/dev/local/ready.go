@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/rootfence/rootfence/client"
 )
 
 const probeTimeout = 2 * time.Second
@@ -17,11 +19,10 @@ const probeTimeout = 2 * time.Second
 // of its groups has a leader, and each of its partitions a current view. It fails
 // at once if a process has crashed.
 func (c *Cluster) WaitReady(ctx context.Context) error {
-	access, err := c.File.Config()
+	web, err := probeClient(c.File)
 	if err != nil {
 		return err
 	}
-	web := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{TLSClientConfig: access.TLS}}
 	defer web.CloseIdleConnections()
 	for _, upstream := range c.File.Upstreams {
 		err := c.await(ctx, upstreamName(upstream.Service), func() error { return probeListener(upstream.Address) })
@@ -58,6 +59,14 @@ func (c *Cluster) await(ctx context.Context, name string, probe func() error) er
 		}
 		return true, nil
 	})
+}
+
+func probeClient(file *client.ClusterFile) (*http.Client, error) {
+	access, err := file.Config()
+	if err != nil {
+		return nil, err
+	}
+	return &http.Client{Timeout: probeTimeout, Transport: &http.Transport{TLSClientConfig: access.TLS}}, nil
 }
 
 func probeListener(address string) error {
