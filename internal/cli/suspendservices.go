@@ -94,15 +94,32 @@ func saySuspended(w io.Writer, standing []*apiv1.ServiceSuspension) {
 	}
 }
 
+// suspendedServices asks the control group, since the map of an edge or a node may be behind. The map has to do
+// if that group is silent, or if an older release does not tell this key.
+func suspendedServices(ctx context.Context, c *client.Client) (topology.Scope, error) {
+	listing, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if list, err := c.ListServiceSuspensions(listing, &apiv1.ListServiceSuspensionsRequest{}); err == nil {
+		scope := &apiv1.SuspendServicesRequest{}
+		for _, s := range list.Suspensions {
+			scope.All, scope.Services = scope.All || s.All, append(scope.Services, s.Service)
+		}
+		slices.Sort(scope.Services)
+		return scope, nil
+	}
+	refreshing, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	err := c.RefreshMap(refreshing)
+	return c.Map().GetSuspended(), err
+}
+
 // checkServicesResumed fails if a service of the resumed epochs still refuses their tokens.
 func checkServicesResumed(ctx context.Context, c *client.Client, resumed []*apiv1.RootEpoch) error {
 	const unknown = "the roots are resumed, but it is not known whether their services are suspended: %w"
-	soon, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	if err := c.RefreshMap(soon); err != nil {
+	suspended, err := suspendedServices(ctx, c)
+	if err != nil {
 		return fmt.Errorf(unknown, err)
 	}
-	suspended := c.Map().GetSuspended()
 	if !suspended.GetAll() && len(suspended.GetServices()) == 0 {
 		return nil
 	}
