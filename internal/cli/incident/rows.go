@@ -117,8 +117,17 @@ func (r *Rows) readTable(content []byte, epochs *List) error {
 		for _, e := range slices.DeleteFunc(list.entries, func(e entry) bool { return e.remark }) {
 			columns[heading][e.line] = e
 			if heading == "carrier" {
-				r.rows, epochs.problems = append(r.rows, row{line: e.line, Carrier: e.text}), list.problems
+				r.rows = append(r.rows, row{line: e.line, Carrier: e.text})
 			}
+		}
+		if heading == "carrier" {
+			epochs.problems, epochs.titles = list.problems, list.titles
+		}
+	}
+	for _, title := range epochs.titles {
+		if namesCarrier(title.text) {
+			epochs.complain(title.line, `it names a carrier, but is above the header; `+
+				`move the header to the top, or put "# " before the line`)
 		}
 	}
 	for i := range r.rows {
@@ -128,6 +137,14 @@ func (r *Rows) readTable(content []byte, epochs *List) error {
 		row.Root, row.Epoch = cell("root").text, cell("root").epoch
 	}
 	return nil
+}
+
+func namesCarrier(line string) bool {
+	cells := strings.FieldsFunc(line, func(r rune) bool { return strings.ContainsRune(separators+" ", r) })
+	return slices.ContainsFunc(cells, func(cell string) bool {
+		_, err := ident.ParseCarrier(restore(strings.Trim(cleanest(cell), `"`)))
+		return err == nil
+	})
 }
 
 // UnknownEffects returns those of the set's ledgers whose outcome is still unknown or, with rows, those among the rows.
