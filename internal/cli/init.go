@@ -75,13 +75,13 @@ func initCluster(ctx context.Context, descriptionPath, dir string, source *gener
 	for i := range description.Services {
 		completeProxy(&description.Services[i])
 	}
-	plan, claimArchive, err := generations.Begin(ctx, description, source)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", descriptionPath, err)
-	}
 	clusterFile := config.ClusterFilePath(dir)
 	if err := config.CheckAbsent(append(config.Outputs(dir), clusterFile)...); err != nil {
 		return nil, err
+	}
+	plan, claimArchive, err := generations.Begin(ctx, description, source)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", descriptionPath, err)
 	}
 	if err := plan.Write(dir); err != nil {
 		return nil, err

@@ -311,9 +311,20 @@ func (s *Source) goTo(place string) error {
 	return nil
 }
 
+func (s *Source) copyIfMoved(ctx context.Context, location string) error {
+	if s.CopiedTo == "" {
+		return nil
+	}
+	to, err := objectstore.Open(ctx, location)
+	if err != nil {
+		return err
+	}
+	return copyArchive(ctx, s.Location, to)
+}
+
 // Begin plans a new cluster, and returns what claims its archive, if it has one. With a source it is a restore.
-// If the description has another archive, the claim first copies the source there. A rehearsal leaves the source
-// as it was.
+// If the description has another archive, Begin copies the source there. The caller has written no keys by then,
+// so a copy that is killed leaves nothing in the way of the next try. A rehearsal leaves the source as it was.
 func Begin(ctx context.Context, d config.Description, source *Source) (*config.Plan, func() error, error) {
 	var plan *config.Plan
 	var from *Origin
@@ -346,15 +357,15 @@ func Begin(ctx context.Context, d config.Description, source *Source) (*config.P
 		if err != nil {
 			return nil, nil, fmt.Errorf("nothing was restored or changed: %w", err)
 		}
+		if err := source.copyIfMoved(ctx, d.Archive.Location); err != nil {
+			return nil, nil, err
+		}
 	}
 	claim := func() error {
 		if d.Archive == nil {
 			return nil
 		}
 		store, err := objectstore.Open(ctx, d.Archive.Location)
-		if err == nil && source != nil && source.CopiedTo != "" {
-			err = copyArchive(ctx, source.Location, store)
-		}
 		if err == nil && source != nil {
 			err = source.claimOwnPlace(ctx, plan, from)
 		}
