@@ -43,6 +43,10 @@ func (m *machine) cutUnattended(c *pb.Cut, entry replica.Entry, timeMs int64) re
 }
 
 func (m *machine) isUnattended(record *pb.RootRecord) bool {
+	if m.version >= topology.SeventhVersion && record.Loss != nil && !record.RevokeLogged &&
+		(record.IsTombstone() || record.Cut.GetActor() == restoreActor) { // A tombstone does not say who cut it.
+		return true
+	}
 	return record.Unattended && (!record.HasLeft() || m.version >= topology.FifthVersion)
 }
 
@@ -50,7 +54,7 @@ func (m *machine) isUnattended(record *pb.RootRecord) bool {
 // into its incident. Otherwise an agent could keep itself out of one by finishing first.
 func (m *machine) noteLateRevoke(root ident.Root, record *pb.RootRecord, c *pb.Cut, timeMs int64) {
 	if m.isUnattended(record) {
-		record.Unattended = false
+		record.Unattended, record.RevokeLogged = false, record.Loss != nil && m.version >= topology.SeventhVersion
 		m.save(root, record)
 		if record.Archive != nil && m.version >= topology.FifthVersion {
 			m.mover.NoteRecord(root, record)

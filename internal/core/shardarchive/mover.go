@@ -190,6 +190,7 @@ func (m *Mover) takeRecalled(epoch *pb.ArchivedEpoch) {
 		record.Unattended = tombstone.Unattended
 	}
 	record.Archive, record.Survivors = tombstone.Archive, tombstone.Survivors
+	record.RevokeLogged = tombstone.RevokeLogged
 	record.LaterRebinds, record.LateStops = tombstone.LaterRebinds, tombstone.LateStops
 	record.Residence, record.RecalledManifest = pb.Residence_RESIDENCE_RECALLED, epoch.Manifest
 	m.shard.Save(root, record)

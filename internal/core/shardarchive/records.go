@@ -8,6 +8,7 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -63,6 +64,8 @@ func (m *Mover) tombstoneOf(record *pb.RootRecord) *pb.RootRecord {
 	}
 	if m.shard.Version() >= topology.SeventhVersion {
 		t.KeptStops, t.LateStops = stopsOfAdopted(record), record.LateStops
+		t.RevokeLogged = record.RevokeLogged ||
+			record.Loss != nil && !record.Unattended && record.Cut.GetActor() != revocation.ByRestore
 	}
 	if s := record.Stop; s != nil {
 		t.Stop = &pb.StopRecord{Root: s.Root, Carrier: s.Carrier, Name: s.Name}

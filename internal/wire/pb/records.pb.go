@@ -1415,6 +1415,9 @@ type RootRecord struct {
 	RecalledPieces uint32 `protobuf:"varint,60,opt,name=recalled_pieces,json=recalledPieces,proto3" json:"recalled_pieces,omitempty"`
 	// It finished or expired, and no key has revoked it since.
 	Unattended bool `protobuf:"varint,102,opt,name=unattended,proto3" json:"unattended,omitempty"`
+	// Of an epoch with a loss: the audit log is known to have a key's revoke of it. A restore before version 7 did not
+	// set `unattended`, so the lack of that mark says nothing. Since version 7.
+	RevokeLogged bool `protobuf:"varint,440,opt,name=revoke_logged,json=revokeLogged,proto3" json:"revoke_logged,omitempty"`
 	// The rest is from version 6. Stop is set if this is the record of a stop.
 	Stop *StopRecord `protobuf:"bytes,400,opt,name=stop,proto3" json:"stop,omitempty"`
 	// The root's stops, oldest first.
@@ -1689,6 +1692,13 @@ func (x *RootRecord) GetRecalledPieces() uint32 {
 func (x *RootRecord) GetUnattended() bool {
 	if x != nil {
 		return x.Unattended
+	}
+	return false
+}
+
+func (x *RootRecord) GetRevokeLogged() bool {
+	if x != nil {
+		return x.RevokeLogged
 	}
 	return false
 }
@@ -2770,7 +2780,7 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\":\n" +
 	"\fPackedLeaves\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
-	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\xac\x10\n" +
+	"\x06leaves\x18\x02 \x01(\fR\x06leaves\"\xd2\x10\n" +
 	"\n" +
 	"RootRecord\x12\x1a\n" +
 	"\bservices\x18\x01 \x03(\tR\bservices\x12E\n" +
@@ -2813,7 +2823,8 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"\x0frecalled_pieces\x18< \x01(\rR\x0erecalledPieces\x12\x1e\n" +
 	"\n" +
 	"unattended\x18f \x01(\bR\n" +
-	"unattended\x126\n" +
+	"unattended\x12$\n" +
+	"\rrevoke_logged\x18\xb8\x03 \x01(\bR\frevokeLogged\x126\n" +
 	"\x04stop\x18\x90\x03 \x01(\v2!.rootfence.internal.v1.StopRecordR\x04stop\x125\n" +
 	"\x05stops\x18\x91\x03 \x03(\v2\x1e.rootfence.internal.v1.StopRefR\x05stops\x12<\n" +
 	"\astopped\x18\x92\x03 \x01(\v2!.rootfence.internal.v1.CarrierSetR\astopped\x12>\n" +
