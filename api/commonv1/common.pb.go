@@ -1333,7 +1333,9 @@ type CarrierStanding struct {
 	// Only a seal waits for it, and its root has refused nothing yet for want of the room that the seal will make.
 	SealCanWait bool `protobuf:"varint,3,opt,name=seal_can_wait,json=sealCanWait,proto3" json:"seal_can_wait,omitempty"`
 	// The other roots that hold it.
-	ReboundTo     []*RootEpoch `protobuf:"bytes,4,rep,name=rebound_to,json=reboundTo,proto3" json:"rebound_to,omitempty"`
+	ReboundTo []*RootEpoch `protobuf:"bytes,4,rep,name=rebound_to,json=reboundTo,proto3" json:"rebound_to,omitempty"`
+	// The root under which it was spawned has not been revoked.
+	FirstRootLive bool `protobuf:"varint,5,opt,name=first_root_live,json=firstRootLive,proto3" json:"first_root_live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1394,6 +1396,13 @@ func (x *CarrierStanding) GetReboundTo() []*RootEpoch {
 		return x.ReboundTo
 	}
 	return nil
+}
+
+func (x *CarrierStanding) GetFirstRootLive() bool {
+	if x != nil {
+		return x.FirstRootLive
+	}
+	return false
 }
 
 type ListPermitsRequest struct {
@@ -1711,13 +1720,14 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\vleft_behind\x18\x19 \x01(\tR\n" +
 	"leftBehind\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18( \x01(\x04R\tsilenceMs\"\xa3\x01\n" +
+	"silence_ms\x18( \x01(\x04R\tsilenceMs\"\xcb\x01\n" +
 	"\x0fCarrierStanding\x12\x1a\n" +
 	"\bfinished\x18\x01 \x01(\bR\bfinished\x12\x18\n" +
 	"\astopped\x18\x02 \x01(\bR\astopped\x12\"\n" +
 	"\rseal_can_wait\x18\x03 \x01(\bR\vsealCanWait\x126\n" +
 	"\n" +
-	"rebound_to\x18\x04 \x03(\v2\x17.rootfence.v1.RootEpochR\treboundTo\"\xdf\x01\n" +
+	"rebound_to\x18\x04 \x03(\v2\x17.rootfence.v1.RootEpochR\treboundTo\x12&\n" +
+	"\x0ffirst_root_live\x18\x05 \x01(\bR\rfirstRootLive\"\xdf\x01\n" +
 	"\x12ListPermitsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x19\n" +

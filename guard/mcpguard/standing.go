@@ -65,6 +65,7 @@ func (g *Gateway) mayGetAnswer(ctx context.Context, attempt guard.Attempt) bool 
 }
 
 // checkOwner returns nil if the request's carrier made the task, or has the root under which it was made.
+// A rebound maker's first root shares the task for as long as that root lives.
 func (g *Gateway) checkOwner(ctx context.Context, q *request, t task) error {
 	asker := q.client.Carrier
 	holding := asker.String() + "\n" + string(t.under)
@@ -78,6 +79,8 @@ func (g *Gateway) checkOwner(ctx context.Context, q *request, t task) error {
 	case err != nil:
 		return errOwnerUnknown
 	case standing == nil && asker.Birth == t.root: // A node of release 0.6.0 does not name a carrier's roots.
+		return nil
+	case standing.GetFirstRootLive() && asker.Birth == t.root:
 		return nil
 	case slices.ContainsFunc(standing.GetReboundTo(), isTasks):
 		g.known.holdings.Put(holding, struct{}{})

@@ -15,8 +15,9 @@ func (m *machine) standingOf(carrier ident.Carrier) *apiv1.CarrierStanding {
 		return &apiv1.CarrierStanding{}
 	}
 	out := &apiv1.CarrierStanding{
-		Finished: birth.Finished.Has(carrier),
-		Stopped:  operatorsStop(birth.Stops, carrier) != "" || m.hasStopOrder(carrier),
+		Finished:      birth.Finished.Has(carrier),
+		Stopped:       operatorsStop(birth.Stops, carrier) != "" || m.hasStopOrder(carrier),
+		FirstRootLive: isLive(birth),
 	}
 	if seal := firstStop(birth.Stops, carrier); seal != "" && !out.Stopped && isLive(birth) && !isSuspended(birth) {
 		out.SealCanWait = !slices.Contains(m.manifests.Get(carrier.Birth, birth).NeededSeals, seal)

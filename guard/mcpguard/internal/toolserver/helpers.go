@@ -271,6 +271,8 @@ func (t *rootProcesses) coverTask(ctx context.Context, task Task, carrier ident.
 	t.mu.Lock()
 	p, token := t.running[task.Run], ""
 	if p != nil {
+		p.looks++
+		defer t.endLook(p)
 		delete(p.tasks, task.ID)
 		token = p.tokens[carrier]
 		if p.shared {

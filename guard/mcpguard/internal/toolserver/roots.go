@@ -33,12 +33,18 @@ type rootProcess struct {
 	ownTools atomic.Bool
 	// lastingSpares has, for each failedReads, a channel that ends their spare when it is closed.
 	lastingSpares sync.Map
+	// lastingCount is how many of those spares are open.
+	lastingCount atomic.Int32
+	// spent means that it is to end once nothing is under way in it. No fence waits for that, so it still takes calls.
+	spent atomic.Bool
 
 	// The table's lock guards the rest.
 	users    int
 	lastUsed time.Time
 	// leaving counts the users that will send nothing, and only wait until its start is over.
 	leaving int
+	// looks counts the calls and tasks that are over, and whose helpers may have no hold yet.
+	looks int
 	// mayWork means that a task or a call with no result may still run in it.
 	mayWork bool
 	// askedAt is when it last answered input_required.
@@ -115,6 +121,8 @@ func (t *rootProcesses) call(ctx context.Context, client Client, request Request
 	mayWork, task := false, ""
 	var s *spare
 	defer func() {
+		t.beginLook(p)
+		defer t.endLook(p)
 		t.release(p, client.Carrier, request.HoldsRevoke, mayWork, task)
 		reply, err = t.afterCall(s, p, client, request, reply, err)
 	}()
@@ -186,6 +194,7 @@ func (t *rootProcesses) take(client Client, isEffect, coversStart bool) (*rootPr
 	defer t.mu.Unlock()
 	root, carrier := client.Carrier.Birth, client.Carrier.String()
 	t.dropIfBroken(t.byRoot[root])
+	t.endIfSpent(t.byRoot[root])
 	if p := t.byRoot[root]; p != nil && p.ending {
 		// A carrier that was rebound or resumed goes on in another process, while this one finishes its work.
 		t.retire(p)
@@ -353,6 +362,7 @@ func (t *rootProcesses) dropIfOver(p *rootProcess) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.dropIfBroken(p)
+	t.endIfSpent(p)
 	if p.ending && len(p.effects)+len(p.tasks) == 0 {
 		p.link.process.command.Hurry()
 		t.drop(p)

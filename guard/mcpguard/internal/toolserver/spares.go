@@ -213,6 +213,10 @@ func (t *rootProcesses) outlastCall(p *rootProcess, client Client, s *spare, hel
 	}
 }
 
+// maxLastingSpares is half of the permits that a root may have open at one partition of a sink.
+// Only the end of a process lets these spares end before a fence, so a root's process with more of them is spent.
+const maxLastingSpares = 4096
+
 // failedReads names those for which one spare is enough.
 type failedReads struct {
 	carrier ident.Carrier
@@ -228,6 +232,10 @@ func (t *rootProcesses) outlastRead(p *rootProcess, client Client, held Held, re
 		close(older.(chan struct{}))
 	}
 	defer p.lastingSpares.CompareAndDelete(reads, replaced)
+	if p.lastingCount.Add(1) > maxLastingSpares && !p.shared {
+		p.spent.Store(true)
+	}
+	defer p.lastingCount.Add(-1)
 	hasHelpers := func() bool { return p.life.Err() == nil && p.link.process.command.HasHelpers() }
 	awaited, sealed := held.Fence(), held.FencedOrSealed
 	for awaited.Err() == nil && p.life.Err() == nil {

@@ -2,7 +2,6 @@ package toolserver
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/pause"
@@ -10,7 +9,7 @@ import (
 
 // A tool may leave a thread or a timer in the server, which nothing outside can see. So the stop of a carrier that
 // has called one ends the process, as the revoke of its root does.
-// No permit stands for such work, and a seal spares it.
+// No permit stands for such work, so the end can wait for all the siblings' work. A seal spares the process.
 
 // stopChecks is how many of a process's callers the sink is asked about in each rootCheckInterval.
 const stopChecks = 8
@@ -33,9 +32,7 @@ func (t *rootProcesses) watchStops(p *rootProcess) {
 		checked := 0
 		for carrier, token := range callers {
 			if t.isStopped(p, carrier, token) {
-				t.outlastTasks(p)
-				t.kill(p)
-				return
+				p.spent.Store(true)
 			}
 			if checked++; checked%stopChecks == 0 && !pause.For(p.life, rootCheckInterval) {
 				return
@@ -44,7 +41,7 @@ func (t *rootProcesses) watchStops(p *rootProcess) {
 	}
 }
 
-// isStopped forgets a caller that has ended in another way.
+// isStopped forgets a caller that has ended, and the rounds that it can no longer send.
 func (t *rootProcesses) isStopped(p *rootProcess, carrier ident.Carrier, token string) bool {
 	if !t.server.sink.IsRevoked(p.life, token) {
 		return false
@@ -54,18 +51,28 @@ func (t *rootProcesses) isStopped(p *rootProcess, carrier ident.Carrier, token s
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		delete(p.callers, carrier)
+		delete(p.rounds, carrier)
 	}
 	return stopped
 }
 
-// outlastTasks waits for the tasks that run now. They put off the kill anyway, so siblings keep the process so long.
-func (t *rootProcesses) outlastTasks(p *rootProcess) {
+// endIfSpent begins the end of a spent process, at a moment when that cuts off nobody's work.
+// It needs the table's lock.
+func (t *rootProcesses) endIfSpent(p *rootProcess) {
+	if p != nil && p.spent.Load() && p.users+p.looks+len(p.tasks)+len(p.holds) == 0 && !t.awaitsRound(p) {
+		p.ending = true
+	}
+}
+
+// beginLook keeps a spent process from the end of a call or a task until the helpers that it has left have a hold.
+func (t *rootProcesses) beginLook(p *rootProcess) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	running := slices.Collect(maps.Keys(p.tasks))
-	for p.life.Err() == nil && slices.ContainsFunc(running, func(id string) bool { return p.tasks[id] }) {
-		t.mu.Unlock()
-		pause.For(p.life, rootCheckInterval)
-		t.mu.Lock()
-	}
+	p.looks++
+}
+
+func (t *rootProcesses) endLook(p *rootProcess) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p.looks--
 }
