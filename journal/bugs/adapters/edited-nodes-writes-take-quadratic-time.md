@@ -1,0 +1,11 @@
+# An edited node's changed writes need a quadratic number of requests
+
+Status: open.
+
+**Found by** a tester of the adapters, in Python and TypeScript. A node sent 40 letters and waited, and an edit changed their text. The resumption made 1,640 requests for its 40 writes. With 150 letters it had sent about 35 after 20 s. Each write is still made once, so this breaks no promise of safety, but a node that writes in bulk all but hangs.
+
+**Cause.** `Places.search` has each changed write try every place of the earlier attempt, one request after the other, before it reaches a free one.
+
+The resumption makes 40 requests with the SDKs of 0.6.0, and 80 with those of 362edbf0.
+
+**Test.** [The case](../../../test/cases/adapters/edited-nodes-writes-take-quadratic-time.py).
