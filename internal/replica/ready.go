@@ -83,6 +83,7 @@ func (r *replica) observe(ready *raft.Ready) (newTerm bool) {
 	if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
 		newTerm = hard.GetTerm() != r.term
 		if hard.GetVote() != 0 && (newTerm || hard.GetVote() != r.vote) {
+			r.votedAt = r.node.shell.Now()
 			r.postponeCampaign()
 		}
 		r.term, r.vote, r.commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
