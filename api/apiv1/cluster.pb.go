@@ -1388,7 +1388,7 @@ type NodeStatus struct {
 	Archives bool `protobuf:"varint,55,opt,name=archives,proto3" json:"archives,omitempty"`
 	// How long its disk would last at the recent rate. Absent if the disk is not filling.
 	DiskDaysLeft *float64 `protobuf:"fixed64,56,opt,name=disk_days_left,json=diskDaysLeft,proto3,oneof" json:"disk_days_left,omitempty"`
-	// How much more it can store before it is nearly low on disk. It may be negative. Release 0.6.0 does not say.
+	// How much more it can store before it is low on disk. It may be negative. Release 0.6.0 does not say.
 	RoomBytes *int64 `protobuf:"varint,57,opt,name=room_bytes,json=roomBytes,proto3,oneof" json:"room_bytes,omitempty"`
 	// The requests without a token that it has let pass since it started, by service.
 	UnfencedRequests map[string]uint64 `protobuf:"bytes,120,rep,name=unfenced_requests,json=unfencedRequests,proto3" json:"unfenced_requests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -1683,7 +1683,9 @@ type ReplicaStatus struct {
 	// Its disk could not hold a snapshot of that size beside the store.
 	LacksRoomForSnapshot bool `protobuf:"varint,26,opt,name=lacks_room_for_snapshot,json=lacksRoomForSnapshot,proto3" json:"lacks_room_for_snapshot,omitempty"`
 	// Its node has lately read that store through for a member with decay, and found no damage.
-	StoreIsSound  bool `protobuf:"varint,27,opt,name=store_is_sound,json=storeIsSound,proto3" json:"store_is_sound,omitempty"`
+	StoreIsSound bool `protobuf:"varint,27,opt,name=store_is_sound,json=storeIsSound,proto3" json:"store_is_sound,omitempty"`
+	// What its log adds to its node's reserve of free space.
+	ReserveBytes  int64 `protobuf:"varint,28,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1849,6 +1851,13 @@ func (x *ReplicaStatus) GetStoreIsSound() bool {
 		return x.StoreIsSound
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetReserveBytes() int64 {
+	if x != nil {
+		return x.ReserveBytes
+	}
+	return 0
 }
 
 // Names an entry of a group's log. One with a higher term is later, whatever its index.
@@ -4403,7 +4412,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x11\n" +
 	"\x0f_disk_days_leftB\r\n" +
-	"\v_room_bytes\"\xce\x04\n" +
+	"\v_room_bytes\"\xf3\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -4426,7 +4435,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\vstore_bytes\x18\x19 \x01(\x03R\n" +
 	"storeBytes\x125\n" +
 	"\x17lacks_room_for_snapshot\x18\x1a \x01(\bR\x14lacksRoomForSnapshot\x12$\n" +
-	"\x0estore_is_sound\x18\x1b \x01(\bR\fstoreIsSound\"7\n" +
+	"\x0estore_is_sound\x18\x1b \x01(\bR\fstoreIsSound\x12#\n" +
+	"\rreserve_bytes\x18\x1c \x01(\x03R\freserveBytes\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x12\n" +

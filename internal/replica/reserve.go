@@ -24,9 +24,8 @@ func (r *replica) setReserve(size int64) {
 // ReserveBytes returns the free space under which the node is low on disk. It is safe for concurrent use.
 func (n *Node) ReserveBytes() int64 { return n.config.Tuning.ReserveBytes + n.reservedBytes.Load() }
 
-// Room returns what is free beyond the whole reserve and half the fixed one. It is safe for concurrent use.
-func (n *Node) Room() int64 {
-	return n.writer.free.Load() - n.ReserveBytes() - n.config.Tuning.ReserveBytes/2
-}
+// Room returns what is free beyond the reserve. It is safe for concurrent use.
+func (n *Node) Room() int64 { return n.writer.free.Load() - n.ReserveBytes() }
 
-func (n *Node) nearReserve() bool { return n.Room() < 0 }
+// nearReserve reports that less than half the fixed reserve is free beyond the whole one.
+func (n *Node) nearReserve() bool { return n.Room() < n.config.Tuning.ReserveBytes/2 }

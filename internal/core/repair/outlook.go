@@ -35,6 +35,12 @@ func (p *planner) outlookOf(id topology.NodeID) string {
 		case !slices.Contains(p.logs, g):
 			return fmt.Sprintf("%s cannot move off %s until it has a leader and most of its members", g.Name, name)
 		case len(p.heirs(g, id)) == 0:
+			for _, spare := range liveNodes(p.m) {
+				if p.mayTakeGivenRoom(g, id, spare) {
+					return fmt.Sprintf("%s has no room to take %s from %s; enlarge its disk",
+						p.m.NodeName(spare), g.Name, name)
+				}
+			}
 			return fmt.Sprintf("no node in a free zone stood by to take %s from %[2]s; if it is gone for good, "+
 				"run `rootfence node replace %[2]s NEW --dead`, and first, if you have no such node, "+
 				"`rootfence node add NEW --like %[2]s --host HOST`", g.Name, name)

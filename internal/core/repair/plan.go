@@ -28,8 +28,8 @@ type View struct {
 	Answers func(topology.NodeID) bool
 	// Accepts reports that the node is fit for another replica, and is set up for the group.
 	Accepts func(topology.NodeID, *topology.Group) bool
-	// LacksRoom, if set, reports that the node's disk could not take that many copies of the group's store.
-	LacksRoom func(node topology.NodeID, group topology.GroupID, copies int64) bool
+	// LacksRoom, if set, reports that the node's disk could not take that much for the group.
+	LacksRoom func(topology.NodeID, topology.GroupID, Need) bool
 	// SavedMap returns the version of the map on the node's disk, or 0 if it is not known.
 	SavedMap func(topology.NodeID) uint64
 	// Groups lacks those that have no leader.
@@ -133,7 +133,7 @@ func (p *planner) repair(g *topology.Group, lost topology.NodeID) bool {
 		heirs = heirs[at : at+1]
 	}
 	if heirs = slices.DeleteFunc(p.inBestZone(heirs), func(id topology.NodeID) bool {
-		return p.arriving[id] >= MaxArriving || !p.hasRoom(g, id, int64(1+p.arriving[id]))
+		return p.arriving[id] >= MaxArriving || !p.hasRoom(g, id, replicas(1+p.arriving[id]))
 	}); len(heirs) == 0 {
 		return false
 	}
@@ -157,24 +157,22 @@ func (p *planner) inBestZone(nodes []topology.NodeID) []topology.NodeID {
 	return slices.DeleteFunc(nodes, func(id topology.NodeID) bool { return p.m.ZoneRank(id) > best })
 }
 
-// mayShare keeps a replica from leaving a leader zone merely to even out the shares. Nobody needs a share, so it
-// also leaves room for the store to grow, and for a snapshot beside it.
+// mayShare keeps a replica from leaving a leader zone merely to even out the shares.
 func (p *planner) mayShare(g *topology.Group, from, to topology.NodeID) bool {
 	return weight(g) > 0 && p.isWhole(g) && p.mayTake(g, from, to) && p.m.ZoneRank(to) <= p.m.ZoneRank(from) &&
-		p.hasRoom(g, to, 2)
-}
-
-// hasRoom matters because one member that is low on disk makes its whole group refuse effects.
-func (p *planner) hasRoom(g *topology.Group, to topology.NodeID, copies int64) bool {
-	return p.LacksRoom == nil || slices.Contains(p.Groups[g.ID].Voters, to) || !p.LacksRoom(to, g.ID, copies)
+		p.hasRoom(g, to, shareNeed)
 }
 
 func (p *planner) mayTake(g *topology.Group, from, to topology.NodeID) bool {
+	return p.mayTakeGivenRoom(g, from, to) && p.hasRoom(g, to, replicas(1))
+}
+
+func (p *planner) mayTakeGivenRoom(g *topology.Group, from, to topology.NodeID) bool {
 	return (slices.Contains(g.KnownStandbys, to) || slices.Contains(p.Groups[g.ID].Voters, to)) && p.fits(g, from, to)
 }
 
 func (p *planner) fits(g *topology.Group, from, to topology.NodeID) bool {
-	return !slices.Contains(g.Members, to) && p.m.HasFreeZone(g, from, to) && p.hasRoom(g, to, 1) &&
+	return !slices.Contains(g.Members, to) && p.m.HasFreeZone(g, from, to) &&
 		!slices.ContainsFunc(g.Tenants(), func(tenant *topology.Group) bool { return !p.Accepts(to, tenant) })
 }
 

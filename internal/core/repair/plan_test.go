@@ -69,9 +69,9 @@ func (s scene) build() (*topology.Map, repair.View, *repair.Attendance) {
 		Accepts: func(id topology.NodeID, _ *topology.Group) bool {
 			return !isSilent(id) && !slices.Contains(s.unfit, id)
 		},
-		LacksRoom: func(id topology.NodeID, _ topology.GroupID, copies int64) bool {
+		LacksRoom: func(id topology.NodeID, _ topology.GroupID, need repair.Need) bool {
 			room, isSmall := s.room[id]
-			return isSmall && room < copies
+			return isSmall && room < need.Stores
 		},
 		SavedMap: func(id topology.NodeID) uint64 {
 			if isSilent(id) || slices.Contains(s.unsaved, id) {

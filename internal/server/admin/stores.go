@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/repair"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -29,11 +30,11 @@ func (s *Server) describeStores(m *topology.Map, status *apiv1.NodeStatus) {
 	}
 }
 
-// lacksRoom reports that the node is known to be too full for that many copies of the group's store.
-func (c *cluster) lacksRoom(node topology.NodeID, group topology.GroupID, copies int64) bool {
-	status := c.nodes[c.m.NodeName(node)]
+// lacksRoom reports that the node is known to be too full. A replica needs its store, and its part of the reserve.
+func (c *cluster) lacksRoom(node topology.NodeID, group topology.GroupID, need repair.Need) bool {
+	status, leader := c.nodes[c.m.NodeName(node)], leaderOf(c.groupByID(group))
 	return status != nil && status.RoomBytes != nil &&
-		status.GetRoomBytes() < copies*leaderOf(c.groupByID(group)).GetStoreBytes()
+		status.GetRoomBytes() < need.Stores*leader.GetStoreBytes()+need.Reserves*leader.GetReserveBytes()+need.Bytes
 }
 
 func (c *cluster) groupByID(id topology.GroupID) *apiv1.GroupHealth {
