@@ -123,7 +123,7 @@ func (l *link) connect(ctx context.Context) error {
 		return nil
 	}
 	// A Move outlives its use in the node's file, and applies again if the node has moved back. So both are tried.
-	l.asListed = !l.asListed && t.mayHaveMovedBack()
+	l.asListed = !l.asListed && t.mayHaveMovedBack(l.to)
 	t.noteFailedDial(l.to, err)
 	l.retry = min(max(firstRetry, 2*l.retry), lastRetry)
 	pause(ctx, l.retry, l.heard)

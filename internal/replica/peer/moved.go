@@ -44,11 +44,14 @@ func portOf(u *url.URL) int {
 	return port
 }
 
-// mayHaveMovedBack reports that a Move in this node's file may have outlived its use. None has while the map still
-// lacks the node's own move. Whoever answers at a listed address then belongs to the original of this copy.
-func (t *Transport) mayHaveMovedBack() bool {
-	self := t.clusterMap.Load().Node(t.self)
-	return self == nil || t.moveOf(self) == nil
+// mayHaveMovedBack reports that a peer's Move may have outlived its use. While the map lacks this node's own move,
+// the listed addresses may be those of a copy's original. A node then tries one only if its MoveID keeps the original
+// out, and if that peer is calling it, and so runs somewhere.
+func (t *Transport) mayHaveMovedBack(id topology.NodeID) bool {
+	if self := t.clusterMap.Load().Node(t.self); self == nil || t.moveOf(self) == nil {
+		return true
+	}
+	return t.moveID != "" && t.hearsFrom(id)
 }
 
 // moveOf returns the Move that applies to a node of the map, or nil.

@@ -71,6 +71,7 @@ type Transport struct {
 	met sync.Map
 	// foundAt maps a node to the address at which it last accepted this one.
 	foundAt sync.Map
+	moveID  string
 
 	// filled has the links that have got their first frame since the last Flush.
 	filling sync.Mutex
@@ -87,7 +88,7 @@ type route struct {
 // New returns a Transport that can send at once. It receives once Serve is called.
 func New(c Config) *Transport {
 	t := &Transport{
-		self: c.Self, proxy: c.Proxy, moved: c.Moved, tls: newTLSConfig(c), log: c.Log,
+		self: c.Self, proxy: c.Proxy, moved: c.Moved, moveID: c.MoveID, tls: newTLSConfig(c), log: c.Log,
 		maxHandshakes: cmp.Or(c.MaxHandshakes, defaultHandshakes),
 		links:         map[route]*link{}, incoming: map[*tls.Conn]*identity{},
 	}
