@@ -20,6 +20,9 @@ import (
 // files themselves, since the block cache would hide damage, and would lose what the replicas need.
 // The zero value is ready for Options.Scrubber, and it is safe for concurrent use.
 type Scrubber struct {
+	// Skips, if set, reports that Pass need not read the store of that name just now.
+	Skips func(store string) bool
+
 	mu     sync.Mutex
 	stores map[*scrubbed]bool
 
@@ -95,6 +98,9 @@ func (s *Scrubber) Pass(ctx context.Context, wait func(bytes int), found func(De
 	}
 	for _, i := range rand.Perm(len(files)) {
 		store, name := files[i].store, files[i].name
+		if s.Skips != nil && s.Skips(store.files.PathBase(store.dir)) {
+			continue
+		}
 		isDamaged := func(err error) bool {
 			// A compaction may have deleted the file meanwhile.
 			return err != nil && ctx.Err() == nil && isDamage(err) && slices.Contains(store.liveFiles(), name)

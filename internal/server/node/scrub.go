@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/rootfence/rootfence/internal/base/pause"
@@ -24,16 +26,33 @@ const (
 // storeScrub finds decay in a node's stores. See journal/scrubber.md.
 type storeScrub struct {
 	store.Scrubber
-	// waiting is the damage whose repair waits for the other members, or nil.
-	waiting atomic.Pointer[error]
+	// waiting maps the name of each store whose repair waits for the other members to its damage, an error.
+	waiting sync.Map
 }
 
+// scrubStores lets each repair wait by itself, since one may wait for ever.
 func (n *node) scrubStores(ctx context.Context) {
+	var repairs sync.WaitGroup
+	defer repairs.Wait()
+	var pacing sync.Mutex
 	pace := &pause.Pace{BytesPerSecond: n.config.ScrubRate()}
+	wait := func(bytes int) {
+		pacing.Lock()
+		defer pacing.Unlock()
+		pace.After(ctx, bytes)
+	}
+	n.scrub.Skips = func(name string) bool {
+		_, waits := n.scrub.waiting.Load(name)
+		return waits
+	}
 	for took := time.Duration(0); pause.For(ctx, min(leastRest+restFactor*took, mostRest)); {
 		began := time.Now()
-		n.scrub.Pass(ctx, func(bytes int) { pace.After(ctx, bytes) }, func(decay store.Decay) {
-			n.repairWhenSpared(ctx, decay)
+		n.scrub.Pass(ctx, wait, func(decay store.Decay) {
+			n.scrub.waiting.Store(decay.Store, decay.Err)
+			repairs.Go(func() {
+				defer n.scrub.waiting.Delete(decay.Store)
+				n.repairWhenSpared(ctx, decay)
+			})
 		})
 		took = time.Since(began)
 	}
@@ -44,8 +63,6 @@ func (n *node) scrubStores(ctx context.Context) {
 // Each wait is random, or members that started together would each count on the others, and give up all at once.
 func (n *node) repairWhenSpared(ctx context.Context, decay store.Decay) {
 	n.log.Error("a store has decayed, and will be copied from the other members", "error", decay.Err)
-	n.scrub.waiting.Store(&decay.Err)
-	defer n.scrub.waiting.Store(nil)
 	for pause.For(ctx, patience+rand.N(patience)) {
 		if !decay.Persists() {
 			n.log.Info("the store no longer has that damage", "error", decay.Err)
@@ -59,12 +76,13 @@ func (n *node) repairWhenSpared(ctx context.Context, decay store.Decay) {
 	}
 }
 
-func (s *storeScrub) problems(node string) []string {
-	if damage := s.waiting.Load(); damage != nil {
-		return []string{"node " + node + " has a damaged store, which it replaces once the other members of its " +
-			"groups are ready, and one has a sound copy: " + (*damage).Error()}
+func (s *storeScrub) problems(node string) (lines []string) {
+	for _, damage := range s.waiting.Range {
+		lines = append(lines, fmt.Sprintf("node %s has a damaged store, which it replaces once the other members of "+
+			"its groups are ready, and one has a sound copy: %v", node, damage))
 	}
-	return nil
+	slices.Sort(lines)
+	return lines
 }
 
 func (c collector) collectScrub(s series) {
