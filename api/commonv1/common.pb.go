@@ -656,6 +656,7 @@ func (x *Survivor) GetWhy() string {
 type Wait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "fence", "permit" or "release", or "archive" while a partition reads a stop's rows from there.
+	// It is "descendants" while a stop may have missed some, and no other cut has ended them yet.
 	Step string `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
 	// Empty for a release, which waits for an authority shard.
 	Service string `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`

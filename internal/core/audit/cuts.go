@@ -77,7 +77,7 @@ func (o *openRuns) add(place uint64, cut *apiv1.AuditEvent) {
 		o.Runs, o.last[key] = append(o.Runs, run), run
 	}
 	run.FirstMs, run.LastMs = min(run.FirstMs, at), max(run.LastMs, at)
-	run.Places = append(run.Places, uint32(place))
+	run.Places, run.HasLateStop = append(run.Places, uint32(place)), run.HasLateStop || cut.Action == LateStop
 }
 
 func (l *Log) storeRuns(block uint64, full bool) {

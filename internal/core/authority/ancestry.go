@@ -133,7 +133,9 @@ func (a ancestry) tracerToLineOf(named ident.Carrier) func(ident.Carrier) kinshi
 
 // gapsAround returns the gaps behind which the named carrier may have more descendants than its known family.
 func (a ancestry) gapsAround(named ident.Carrier, family *pb.CarrierSet) (gaps []ident.Carrier) {
-	mayHaveLeft := func(c ident.Carrier) bool { return c.Birth != a.root || holdingOf(a.record, c.Ordinal) != nil }
+	mayHaveLeft := func(c ident.Carrier) bool {
+		return c.Birth != a.root || holdingOf(a.record, c.Ordinal).GetGrants() > 0
+	}
 	if a.stepsOnly || !slices.ContainsFunc(slices.Collect(family.All()), mayHaveLeft) {
 		return nil
 	}

@@ -202,7 +202,8 @@ func (m *machine) progress(p *pb.Progress, timeMs int64) {
 		if leaves := packed[root]; leaves != nil && e.allReleased(record) {
 			e.Leaves, e.PackedLeaves = nil, leaves
 		}
-		if e.allClosed(record.Partitions) && e.allReleased(record) {
+		awaitsWhole, _ := m.completion(record.Stop)
+		if e.allClosed(record.Partitions) && e.allReleased(record) && !awaitsWhole {
 			e.TimeMs, e.KeyId, e.CertificateFormat = timeMs, p.KeyId, p.CertificateFormat
 			m.finish(root, record, e)
 		}
@@ -271,6 +272,9 @@ func (m *machine) finish(root ident.Root, record *pb.RootRecord, e evidence) {
 				m.editHolding(carrier, m.root(carrier.Birth)).Abandoned = true
 			}
 		}
+	}
+	if _, wholeIsForced := m.completion(record.Stop); wholeIsForced {
+		e.Forced = true // The abandoned call may be that of a descendant which this stop missed.
 	}
 	record.Observed = m.observed.during(record)
 	e.Final, record.Final, record.Forced = true, true, e.Forced

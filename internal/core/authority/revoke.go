@@ -24,6 +24,7 @@ type revokeFacts interface {
 	planHolders(root ident.Root, live liveRoots) (answers []*pb.Release)
 	evidenceOf(root ident.Root) evidence
 	sharedCarriers(root ident.Root, record *pb.RootRecord) []sharedCarrier
+	completion(of *pb.StopRecord) (pending, forced bool)
 	holding(carrier ident.Carrier) *pb.Holding
 	hasLiveHolder(carrier ident.Carrier, live liveRoots) bool
 }
@@ -46,6 +47,8 @@ type revoker struct {
 	// patient has those that are patient (patience.go), and patientWindow holds their evidence.
 	patient       map[ident.Root]bool
 	patientWindow window
+	// partial has those that are partial stops.
+	partial []*revoke
 	// unanswered counts those that are not acknowledged.
 	unanswered int
 	// changed has the revokes with news that step has yet to act on.
@@ -65,7 +68,9 @@ type revoke struct {
 	root, behind ident.Root
 	// stopIndex is the index of a stop's entry, or ownRevoke.
 	stopIndex uint64
-	state     revokeState
+	// stop is nil for a root.
+	stop  *pb.StopRecord
+	state revokeState
 	// patience is the state's timer, if it has one.
 	patience *timer
 	evidence
@@ -128,7 +133,10 @@ func (r *revoker) begin(root ident.Root, inherited bool) {
 		behind: rootBehind(root, record.Stop),
 	}
 	if record.Stop != nil {
-		v.stopIndex = record.Cut.Index
+		v.stop, v.stopIndex = record.Stop, record.Cut.Index
+	}
+	if v.stop.GetPartial() {
+		r.partial = append(r.partial, v)
 	}
 	if record.Version >= uint32(topology.SecondVersion) {
 		v.confirmed = make([]bool, len(v.partitions))
@@ -251,6 +259,12 @@ func (r *revoker) step(now replica.Instant) replica.Instant {
 func (r *revoker) end(v *revoke) {
 	delete(r.revokes, v.root)
 	delete(r.patient, v.root)
+	r.partial = slices.DeleteFunc(r.partial, func(other *revoke) bool { return other == v })
+	for _, waiting := range r.partial {
+		if waiting.behind == v.behind {
+			r.touch(waiting)
+		}
+	}
 	r.become(v, final)
 	r.ended(v.root)
 	v.evidence = evidence{&pb.Evidence{}}

@@ -105,13 +105,15 @@ func (r *revoker) advance(v *revoke, prompt, bulk *progress) {
 		prompt.markSlow(v)
 		prompt.submit(nil)
 	}
-	drained := r.releaseDrained(v) && v.drainedEverywhere()
+	awaitsWhole, wholeIsForced := r.completion(v.stop)
+	drained := r.releaseDrained(v) && v.drainedEverywhere() && !awaitsWhole
 	if v.state.early() && drained && all(v.partitions, v.confirmedAt) {
 		r.become(v, announced)
 	}
 	complete := drained && v.allClosed(v.partitions)
 	// Without a confirmation, an acknowledgement would need all the leaves, though not their signatures.
-	mayLeaveOutLeaves := drained && (slices.Contains(v.confirmed, true) || v.hasInterim()) && !v.hasAbandoned()
+	mayLeaveOutLeaves := drained && (slices.Contains(v.confirmed, true) || v.hasInterim()) && !v.hasAbandoned() &&
+		!wholeIsForced
 
 	switch v.state {
 	case inDoubt:

@@ -162,6 +162,10 @@ func (r *reporter) describePending(out *apiv1.Revocation, v *revoke, record *pb.
 // waits names every partition that the revoke waits for, and as many permits and releases as fit.
 func (r *reporter) waits(v *revoke, record *pb.RootRecord) []*apiv1.Wait {
 	var waits []*apiv1.Wait
+	if awaitsWhole, _ := r.completion(v.stop); awaitsWhole {
+		waits = append(waits,
+			&apiv1.Wait{Step: "descendants", Group: r.group.Name, Carrier: v.stop.Named().String()})
+	}
 	for _, partition := range record.Partitions {
 		group, leaf := r.groupOf(partition), v.leaf(partition)
 		if !v.fenced(partition) {

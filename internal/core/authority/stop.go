@@ -188,12 +188,15 @@ func (m *machine) stop(s *pb.StopCarrier, entry replica.Entry, timeMs int64) res
 			m.ordered.Put(string(s.Carrier), member)
 		}
 	}
-	order := s.Order
-	if m.isPartial(s) {
+	order, wasPartial := s.Order, m.isPartial(s)
+	if wasPartial {
 		order = m.partialStops.Get(partialKey(s)).Order
 		m.partialStops.Delete(partialKey(s))
 	}
-	if m.answerToStop(root, carrier) != "" {
+	if answer := m.answerToStop(root, carrier); answer != "" {
+		if wasPartial && !m.isLateStop(root, carrier) {
+			m.noteCompletion(answer, order, timeMs)
+		}
 		m.keepAnswer(root, carrier)
 		m.noteLateStop(root, carrier, order, timeMs)
 		return result{}
@@ -362,7 +365,7 @@ func (r *role) decideStop(s *pb.StopCarrier, reply replica.Answer[*pb.StopState]
 		}
 		answer := r.answerToStop(root, carrier)
 		if state.Partial = answer == "" && r.isPartial(s); state.Partial {
-			answer = firstStop(r.peek(root).Stops, carrier)
+			answer = r.partialStopOf(root, carrier)
 			r.completeStop(s)
 		}
 		if answer == "" { // It is a dry run.
@@ -376,8 +379,8 @@ func (r *role) decideStop(s *pb.StopCarrier, reply replica.Answer[*pb.StopState]
 			return
 		}
 		waitMs := s.WaitMs
-		if len(state.OtherRoots) > 0 {
-			waitMs = 0 // They are yet to be asked.
+		if len(state.OtherRoots) > 0 || state.Partial {
+			waitMs = 0 // The other roots are yet to be asked, or the whole stop to be made.
 		}
 		r.reporter.report([]ident.Root{answer}, waitMs, false, func(all *pb.Revocations, _ error) {
 			state.Revocation = all.Revocations[0]

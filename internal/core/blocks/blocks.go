@@ -127,6 +127,24 @@ func (b *Blocks) Check(root string, labels map[string]string, version topology.V
 	if len(b.standing) == 0 {
 		return nil
 	}
+	err := b.check(root, labels, version)
+	// A root of an earlier release may have a secret in a label.
+	if hidden := HideSecrets(labels); err == nil && version >= topology.SeventhVersion && !maps.Equal(hidden, labels) {
+		return b.check(root, hidden, version)
+	}
+	return err
+}
+
+// HideSecrets returns the labels as a new block has them from version 7.
+func HideSecrets(given map[string]string) map[string]string {
+	labels := make(map[string]string, len(given))
+	for _, l := range sortedLabels(given) {
+		labels[revocation.Blot(l.name)] = revocation.Blot(l.value)
+	}
+	return labels
+}
+
+func (b *Blocks) check(root string, labels map[string]string, version topology.Version) error {
 	for _, l := range sortedLabels(labels) {
 		for _, block := range b.standing[l.canonical()] {
 			if selector.MatchesAt(version, labels, block.Labels) {

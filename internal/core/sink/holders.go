@@ -1,17 +1,27 @@
 package sink
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/declared"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/internal/wire/traits"
 )
 
 // aliveFor is how long a holder counts as alive after its last check. A guard checks
 // three times a second, and gives a check that a failed leader has swallowed 5 s.
 const aliveFor = 6 * time.Second
+
+// sameHolder allows for a secret in a name, which is stored as it was given before version 7, and as a digest since.
+func sameHolder(a, b []byte, version topology.Version) bool {
+	return bytes.Equal(a, b) ||
+		version >= topology.SeventhVersion && revocation.Blot(codec.View(a)) == revocation.Blot(codec.View(b))
+}
 
 // check tells a holder whether to act, and notes that it is alive.
 func (r *role) check(open *permit, attempt uint64, at conditions) Status {

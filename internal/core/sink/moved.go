@@ -1,7 +1,6 @@
 package sink
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -103,7 +102,7 @@ func (m *machine) needsPast(op *Op) bool {
 	case op.Kind == Settle:
 		return open.attempt != op.Attempt
 	default:
-		return !bytes.Equal(open.admit().Holder, op.Holder) || open.admit().digest() != op.digest()
+		return !sameHolder(open.admit().Holder, op.Holder, m.past.version) || open.admit().digest() != op.digest()
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/ledger"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // A key has at most one lasting row, and any number of rows that free it: failed and not processed ones.
@@ -33,6 +34,8 @@ type past struct {
 	// attempt, if set, is the one wanted. Otherwise it is the key's lasting row or, failing that, holder's failure.
 	attempt uint64
 	holder  []byte
+	// version is that of the entry that is applied or, while a leader screens an operation, that of its next entry.
+	version topology.Version
 
 	root             ident.Root
 	found            *Result
@@ -45,7 +48,7 @@ func (p *past) consider(row *ledger.Row) bool {
 	p.sawFailure = p.sawFailure || failed
 	wanted := p.attempt == anyRow || p.attempt == row.Attempt
 	if p.attempt == 0 {
-		wanted = !failed || bytes.Equal(row.Holder, p.holder)
+		wanted = !failed || sameHolder(row.Holder, p.holder, p.version)
 	}
 	if !wanted {
 		return true

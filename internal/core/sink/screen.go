@@ -113,6 +113,7 @@ func (r *role) admit(op *Op, w *waitingOp, s carrierRoots, at conditions) (refus
 // operation is not enough, it returns unsearched with the searches, or inArchive with the questions in r.lacking.
 func (r *role) recall(op *Op, w *waitingOp, s carrierRoots) (status Status, needed []*ledger.Search) {
 	r.result, r.findings, r.lacking = Result{}, w.findings, nil
+	r.past.version = r.leader.Version()
 	ended := r.needsArchive(op, s)
 	needed = r.ledger.WithoutReads(w.searches, func() {
 		switch {

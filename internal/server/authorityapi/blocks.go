@@ -66,17 +66,12 @@ func (a *Server) blockAndMatch(ctx context.Context, r *apiv1.RevokeRequest, acto
 	return roots, err
 }
 
-// labelsToBlock hides any secret in a block's labels. The block loses nothing by that,
-// since from version 7 every node refuses a root with such a label.
+// labelsToBlock hides any secret in a block's labels, once every shard can match a root against such a block.
 func (a *Server) labelsToBlock(given map[string]string) map[string]string {
 	if !a.ordersRequests() {
 		return given
 	}
-	labels := make(map[string]string, len(given))
-	for name, value := range given {
-		labels[revocation.Blot(name)] = revocation.Blot(value)
-	}
-	return labels
+	return blocks.HideSecrets(given)
 }
 
 // setBlock has the labels' owner take the request, and then hands the owner's state to every shard.
@@ -133,8 +128,15 @@ func (a *Server) Unblock(ctx context.Context, r *apiv1.UnblockRequest) (*apiv1.U
 func (a *Server) lift(ctx context.Context, r *apiv1.UnblockRequest, actor string) error {
 	id := cmp.Or(r.RequestId, rand.Text())
 	if r.Revision != 0 { // A revision belongs to one spelling.
-		lifted := &pb.BlockRecord{Labels: r.Labels, Actor: actor}
-		return afterBlock(a.setBlock(ctx, &pb.SetBlock{Block: lifted, RequestId: id, Revision: r.Revision}))
+		liftAs := func(labels map[string]string) error {
+			lifted := &pb.BlockRecord{Labels: labels, Actor: actor}
+			return afterBlock(a.setBlock(ctx, &pb.SetBlock{Block: lifted, RequestId: id, Revision: r.Revision}))
+		}
+		err := liftAs(r.Labels)
+		if hidden := a.labelsToBlock(r.Labels); reason.Of(err) == reason.NotFound && !maps.Equal(hidden, r.Labels) {
+			return liftAs(hidden)
+		}
+		return err
 	}
 	claim := pinClaim{selector: digestSelector(&apiv1.RevokeRequest{Labels: r.Labels}, nil), actor: actor}
 	if r.RequestId != "" {
@@ -180,7 +182,7 @@ func (a *Server) spellingsToLift(ctx context.Context, labels map[string]string) 
 	}
 	standing, unlisted := a.standingBlocks(ctx, labels)
 	for _, block := range standing {
-		if selector.Matches(block.Labels, labels) {
+		if selector.Matches(block.Labels, labels) || selector.Matches(block.Labels, blocks.HideSecrets(labels)) {
 			spellings = append(spellings, encode(block.Labels))
 		}
 	}
@@ -226,8 +228,9 @@ func (a *Server) standingBlocks(ctx context.Context, labels map[string]string) (
 			b.Revision = 0 // Unblock could not check it yet.
 		}
 	}
+	hidden := blocks.HideSecrets(labels)
 	return slices.DeleteFunc(merged, func(b *apiv1.Block) bool {
-		return len(labels) > 0 && !selector.Matches(labels, b.Labels)
+		return len(labels) > 0 && !selector.Matches(labels, b.Labels) && !selector.Matches(hidden, b.Labels)
 	}), nil
 }
 

@@ -26,6 +26,8 @@ const (
 	defaultIncidents = 50
 	// In an incident of more epochs than this, the archived ones stay brief.
 	maxArchivedReads = 500
+	// recountTimeout is how long the archive may hold up a list of incidents.
+	recountTimeout = 3 * time.Second
 	// An incident's id is the time of a cut in it, a dash, and its audit.Tag.
 	incidentTime = "20060102T150405Z"
 )
@@ -83,10 +85,11 @@ func newestFirst(a, b *apiv1.Incident) int {
 func (a *Server) pageOfIncidents(
 	ctx context.Context, r *apiv1.ListIncidentsRequest, after *apiv1.Incident, limit, wanted int,
 ) (*apiv1.ListIncidentsResponse, error) {
+	runOf := map[string]*pb.CutRun{}
 	following := func(runs []*pb.CutRun) (incidents []*apiv1.Incident) {
 		for _, run := range joinRuns(runs) {
 			if incident := describeIncident(run); after == nil || newestFirst(after, incident) < 0 {
-				incidents = append(incidents, incident)
+				incidents, runOf[incident.Id] = append(incidents, incident), run
 			}
 		}
 		return incidents
@@ -105,7 +108,7 @@ func (a *Server) pageOfIncidents(
 	if completeAfter > 0 {
 		wholeFrom = max(wholeFrom, completeAfter+audit.PauseMs)
 	}
-	out := &apiv1.ListIncidentsResponse{More: completeAfter > r.SinceMs}
+	out, until := &apiv1.ListIncidentsResponse{More: completeAfter > r.SinceMs}, time.Now().Add(recountTimeout)
 	for _, incident := range slices.SortedFunc(slices.Values(following(runs)), newestFirst) {
 		if incident.LastAt < revocation.Time(max(r.SinceMs, completeAfter)) {
 			break
@@ -114,6 +117,7 @@ func (a *Server) pageOfIncidents(
 			out.More = true
 			break
 		}
+		incident.Roots = a.countRoots(ctx, runOf[incident.Id], until)
 		incident.Partial = incident.BeganAt < revocation.Time(wholeFrom)
 		out.Incidents, out.NextPageToken = append(out.Incidents, incident), incident.LastAt+"_"+incident.Id
 	}
@@ -167,6 +171,7 @@ func (a *Server) incidentsOfRoot(
 			return nil, err
 		}
 		if run.LastMs >= r.SinceMs {
+			run.Cuts = a.countRoots(ctx, run, time.Now().Add(recountTimeout))
 			found = append(found, describeIncident(run))
 		}
 	}
@@ -223,6 +228,26 @@ func (a *Server) GetIncident(ctx context.Context, r *apiv1.GetIncidentRequest) (
 	if err != nil {
 		return nil, err
 	}
+	roots, members, err := a.rootsOfIncident(ctx, whole)
+	if err != nil {
+		return nil, err
+	}
+	states, err := a.look(ctx, roots[:min(len(roots), limits.RootsPerRevoke)])
+	if err == nil && len(states) <= maxArchivedReads {
+		_ = a.completeStates(ctx, states) // The archive may have lost some. A state that stays brief says so.
+	}
+	if err != nil {
+		return nil, err
+	}
+	states, members = a.explainWaits(ctx, states...), min(members, len(states))
+	return &apiv1.GetIncidentResponse{
+		Incident: describeIncident(whole), Revocations: states[:members], EndedFirst: states[members:],
+	}, nil
+}
+
+// rootsOfIncident returns the incident's members, and after them the epochs of its late stops. An epoch has a late stop
+// for each of its carriers that was named, so it also takes the repeats out of the run's count.
+func (a *Server) rootsOfIncident(ctx context.Context, whole *pb.CutRun) (_ []ident.Root, members int, _ error) {
 	request := &pb.ListCuts{
 		SinceMs: whole.FirstMs, UntilMs: whole.LastMs + 1, Tag: audit.Tag(whole.Actor, whole.Reason), Epochs: true,
 	}
@@ -230,7 +255,7 @@ func (a *Server) GetIncident(ctx context.Context, r *apiv1.GetIncidentRequest) (
 		return countCuts(runs) >= limits.RootsPerRevoke
 	})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	var epochs, endedFirst []*apiv1.RootEpoch
 	for _, run := range read.runs {
@@ -240,21 +265,19 @@ func (a *Server) GetIncident(ctx context.Context, r *apiv1.GetIncidentRequest) (
 		return cmp.Or(cmp.Compare(a.Root, b.Root), cmp.Compare(a.Epoch, b.Epoch))
 	})
 	roots := distinct(rootsOf(slices.Concat(epochs, endedFirst)))
-	states, err := a.look(ctx, roots[:min(len(roots), limits.RootsPerRevoke)])
-	if err == nil && len(states) <= maxArchivedReads {
-		_ = a.completeStates(ctx, states) // The archive may have lost some. A state that stays brief says so.
-	}
-	if err != nil {
-		return nil, err
-	}
-	incident := describeIncident(whole)
-	// An epoch has a late stop for each of its carriers that was named.
 	cuts := uint32(len(epochs) + len(endedFirst))
-	incident.Roots = max(incident.Roots, cuts) - cuts + uint32(len(roots))
-	states, members := a.explainWaits(ctx, states...), min(len(epochs), len(states))
-	return &apiv1.GetIncidentResponse{
-		Incident: incident, Revocations: states[:members], EndedFirst: states[members:],
-	}, nil
+	whole.Cuts = max(whole.Cuts, cuts) - cuts + uint32(len(roots))
+	return roots, len(epochs), nil
+}
+
+// countRoots falls back on the number of cuts, since incidents must be listed while the archive is down.
+func (a *Server) countRoots(ctx context.Context, whole *pb.CutRun, until time.Time) uint32 {
+	if whole.HasLateStop && whole.Cuts > 1 {
+		ctx, cancel := context.WithDeadline(ctx, until)
+		defer cancel()
+		_, _, _ = a.rootsOfIncident(ctx, whole)
+	}
+	return whole.Cuts
 }
 
 // findIncident returns the incident as one run, without its epochs.
@@ -340,6 +363,7 @@ func joinRuns(runs []*pb.CutRun) (joined []*pb.CutRun) {
 			joined = append(joined, last[key])
 		}
 		last[key].LastMs, last[key].Cuts = max(last[key].LastMs, run.LastMs), last[key].Cuts+run.Cuts
+		last[key].HasLateStop = last[key].HasLateStop || run.HasLateStop
 	}
 	return joined
 }

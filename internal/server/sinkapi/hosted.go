@@ -150,7 +150,7 @@ func (h *hosted) prepareAdmit(p *parser, r *apiv1.AdmitRequest, op *sink.Op) err
 			"send the %d bytes of the payload's SHA-256, in JSON as base64", len(r.PayloadDigest), sha256.Size)
 	}
 	op.PayloadDigest = r.PayloadDigest
-	op.Holder, op.Operation = codec.BytesOf(revocation.Blot(r.Holder)), codec.BytesOf(revocation.Blot(r.Operation))
+	op.Holder, op.Operation = codec.BytesOf(h.holderToStore(r.Holder)), codec.BytesOf(revocation.Blot(r.Operation))
 	op.Exclusive = r.Exclusive || strings.HasSuffix(r.Holder, ident.ExclusiveMark)
 	op.Voidable, op.Read, op.VoidScope = r.Voidable, r.Read, codec.BytesOf(r.VoidScope)
 	if err := takeTraits(h.server.config.Leased, r, op); err != nil {
@@ -208,6 +208,16 @@ func (h *hosted) prepareSettle(p *parser, r *apiv1.SettleRequest, op *sink.Op) e
 		op.SetEmptyAnswer()
 	}
 	return cmp.Or(CheckSettlement(r), takeOutlasts(h.server.config.Leased, r, op))
+}
+
+// holderToStore hides a secret in the name once no node of an earlier release can take it for another holder's.
+func (h *hosted) holderToStore(given string) string {
+	if blotted := revocation.Blot(given); blotted != given {
+		if m, _ := h.server.config.Leased(); m.ClusterVersion() >= topology.SeventhVersion {
+			return blotted
+		}
+	}
+	return given
 }
 
 // blotReference hides secrets in the part of a reference that auditors see.

@@ -20,6 +20,9 @@ func WaitText(w *apiv1.Wait) string {
 	if w.Step == "archive" {
 		return certificate.Printable(w.Service) + " to read its rows from the archive"
 	}
+	if w.Step == "descendants" {
+		return "the stop of the untraced descendants of " + certificate.Printable(w.Carrier)
+	}
 	text := certificate.Wait{Step: w.Step, Service: w.Service, Carrier: w.Carrier, AttemptID: w.AttemptId}.String()
 	var facts []string
 	add := func(known bool, fact string) {

@@ -14,9 +14,7 @@ Status: fixed.
 
 **Cause.** Only `CreateRoot` calls `CheckNoSecret` for labels. `ListAuditEvents` masks only `Detail`.
 
-**Fix.** From cluster version 7 a block is stored with a digest in the place of the secret. It blocks no less, since no root can be created with such a label. Refusing it would have refused its revoke too.
+**Fix.** From cluster version 7 a block is stored with a digest in the place of the secret. It blocks no less, since [a root's labels are compared in that form too](../authority/upgraded-root-passes-its-block.md). Refusing it would have refused its revoke too.
 A trust with a secret in any setting is refused.
-
-**Cost.** Such a block is lifted by the label that `blocks` shows.
 
 **Test.** test/cases/access/blocks-label-shows-key.py.

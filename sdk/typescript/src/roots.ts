@@ -38,7 +38,7 @@ export interface Survivor {
 
 /** One thing that a revoke waits for. */
 export interface Wait {
-  /** "fence", "permit", "release" or "archive". */
+  /** "fence", "permit", "release", "archive" or "descendants". */
   step: string;
   service: string;
   carrier: string;

@@ -70,6 +70,8 @@ def scene_in(folder):
         if not until(lambda: is_cut(payer), 60):
             return True, "the store is back, and the stop has not taken the descendant"
         done = until(lambda: c.stop(planner)[0] is None, 60)
+        incident = c.must("ListIncidents", {"contains": "it loops"})["incidents"][0]["id"]
+        done = done and until(lambda: c.cli("incident", "show", incident).returncode == 0, 60)
         return not done, f"the stop was {stop or 'acknowledged'}, took the descendant, and ended: {bool(done)}"
 
 
