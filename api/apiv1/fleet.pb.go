@@ -387,11 +387,12 @@ type ServiceSuspension struct {
 	Reason      string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	SuspendedAt string                 `protobuf:"bytes,5,opt,name=suspended_at,json=suspendedAt,proto3" json:"suspended_at,omitempty"`
 	// "pending": some partition may still admit new effects.
-	// "draining": nothing new is admitted, but the effects of open permits may still land.
+	// "draining": nothing new is admitted, but the effects of open permits or requests without a token may still land.
 	// "forced": no permit is open, but an abandoned permit's call or a lost cluster's may still land. See ConfirmEnded.
 	// "acknowledged": nothing can commit.
 	State string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	// The first few partitions that it waits for. Their steps are "fence", "permit", "abandoned" and "lost".
+	// The step "unfenced" names only a service, whose requests without a token may not have ended.
 	WaitingOn   []*commonv1.Wait `protobuf:"bytes,7,rep,name=waiting_on,json=waitingOn,proto3" json:"waiting_on,omitempty"`
 	OpenPermits uint32           `protobuf:"varint,8,opt,name=open_permits,json=openPermits,proto3" json:"open_permits,omitempty"`
 	// Those whose calls nobody has confirmed to have ended.

@@ -1437,7 +1437,9 @@ type PassUnfencedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pass  bool                   `protobuf:"varint,1,opt,name=pass,proto3" json:"pass,omitempty"`
 	// The service is observed, and allows only some calls. Without pass, this is none of them.
-	Limited       bool `protobuf:"varint,2,opt,name=limited,proto3" json:"limited,omitempty"`
+	Limited bool `protobuf:"varint,2,opt,name=limited,proto3" json:"limited,omitempty"`
+	// The service's declarations, if the call passes and they say that it has no effects.
+	Declarations  *commonv1.Declarations `protobuf:"bytes,3,opt,name=declarations,proto3" json:"declarations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1484,6 +1486,13 @@ func (x *PassUnfencedResponse) GetLimited() bool {
 		return x.Limited
 	}
 	return false
+}
+
+func (x *PassUnfencedResponse) GetDeclarations() *commonv1.Declarations {
+	if x != nil {
+		return x.Declarations
+	}
+	return nil
 }
 
 // One call: an id that the answer echoes, and exactly one request.
@@ -1888,10 +1897,11 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x05again\x18\x01 \x01(\bR\x05again\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\tR\x04call\x12:\n" +
 	"\bprogress\x18\x03 \x01(\v2\x1e.rootfence.v1.UnfencedProgressR\bprogress\x12!\n" +
-	"\fonly_reports\x18\x04 \x01(\bR\vonlyReports\"D\n" +
+	"\fonly_reports\x18\x04 \x01(\bR\vonlyReports\"\x84\x01\n" +
 	"\x14PassUnfencedResponse\x12\x12\n" +
 	"\x04pass\x18\x01 \x01(\bR\x04pass\x12\x18\n" +
-	"\alimited\x18\x02 \x01(\bR\alimited\"\xee\x01\n" +
+	"\alimited\x18\x02 \x01(\bR\alimited\x12>\n" +
+	"\fdeclarations\x18\x03 \x01(\v2\x1a.rootfence.v1.DeclarationsR\fdeclarations\"\xee\x01\n" +
 	"\bSinkCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1b.rootfence.v1.CommitRequestR\x06commit\x120\n" +
@@ -1987,41 +1997,42 @@ var file_rootfence_v1_sink_proto_depIdxs = []int32{
 	14, // 7: rootfence.v1.SiblingToken.trace:type_name -> rootfence.v1.TokenTrace
 	15, // 8: rootfence.v1.NoteSecretsResponse.sibling_tokens:type_name -> rootfence.v1.SiblingToken
 	17, // 9: rootfence.v1.PassUnfencedRequest.progress:type_name -> rootfence.v1.UnfencedProgress
-	0,  // 10: rootfence.v1.SinkCall.commit:type_name -> rootfence.v1.CommitRequest
-	2,  // 11: rootfence.v1.SinkCall.admit:type_name -> rootfence.v1.AdmitRequest
-	4,  // 12: rootfence.v1.SinkCall.check:type_name -> rootfence.v1.CheckPermitRequest
-	6,  // 13: rootfence.v1.SinkCall.settle:type_name -> rootfence.v1.SettleRequest
-	20, // 14: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
-	27, // 15: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
-	25, // 16: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
-	26, // 17: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
-	22, // 18: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
-	24, // 19: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
-	0,  // 20: rootfence.v1.Sink.Commit:input_type -> rootfence.v1.CommitRequest
-	2,  // 21: rootfence.v1.Sink.Admit:input_type -> rootfence.v1.AdmitRequest
-	4,  // 22: rootfence.v1.Sink.CheckPermit:input_type -> rootfence.v1.CheckPermitRequest
-	6,  // 23: rootfence.v1.Sink.Settle:input_type -> rootfence.v1.SettleRequest
-	28, // 24: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	18, // 25: rootfence.v1.Sink.PassUnfenced:input_type -> rootfence.v1.PassUnfencedRequest
-	8,  // 26: rootfence.v1.Sink.OpenToken:input_type -> rootfence.v1.OpenTokenRequest
-	10, // 27: rootfence.v1.Sink.NoteToolServer:input_type -> rootfence.v1.NoteToolServerRequest
-	12, // 28: rootfence.v1.Sink.NoteSecrets:input_type -> rootfence.v1.NoteSecretsRequest
-	21, // 29: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
-	1,  // 30: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
-	3,  // 31: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
-	5,  // 32: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
-	7,  // 33: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
-	29, // 34: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	19, // 35: rootfence.v1.Sink.PassUnfenced:output_type -> rootfence.v1.PassUnfencedResponse
-	9,  // 36: rootfence.v1.Sink.OpenToken:output_type -> rootfence.v1.OpenTokenResponse
-	11, // 37: rootfence.v1.Sink.NoteToolServer:output_type -> rootfence.v1.NoteToolServerResponse
-	16, // 38: rootfence.v1.Sink.NoteSecrets:output_type -> rootfence.v1.NoteSecretsResponse
-	23, // 39: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
-	30, // [30:40] is the sub-list for method output_type
-	20, // [20:30] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	26, // 10: rootfence.v1.PassUnfencedResponse.declarations:type_name -> rootfence.v1.Declarations
+	0,  // 11: rootfence.v1.SinkCall.commit:type_name -> rootfence.v1.CommitRequest
+	2,  // 12: rootfence.v1.SinkCall.admit:type_name -> rootfence.v1.AdmitRequest
+	4,  // 13: rootfence.v1.SinkCall.check:type_name -> rootfence.v1.CheckPermitRequest
+	6,  // 14: rootfence.v1.SinkCall.settle:type_name -> rootfence.v1.SettleRequest
+	20, // 15: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
+	27, // 16: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
+	25, // 17: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
+	26, // 18: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
+	22, // 19: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
+	24, // 20: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
+	0,  // 21: rootfence.v1.Sink.Commit:input_type -> rootfence.v1.CommitRequest
+	2,  // 22: rootfence.v1.Sink.Admit:input_type -> rootfence.v1.AdmitRequest
+	4,  // 23: rootfence.v1.Sink.CheckPermit:input_type -> rootfence.v1.CheckPermitRequest
+	6,  // 24: rootfence.v1.Sink.Settle:input_type -> rootfence.v1.SettleRequest
+	28, // 25: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	18, // 26: rootfence.v1.Sink.PassUnfenced:input_type -> rootfence.v1.PassUnfencedRequest
+	8,  // 27: rootfence.v1.Sink.OpenToken:input_type -> rootfence.v1.OpenTokenRequest
+	10, // 28: rootfence.v1.Sink.NoteToolServer:input_type -> rootfence.v1.NoteToolServerRequest
+	12, // 29: rootfence.v1.Sink.NoteSecrets:input_type -> rootfence.v1.NoteSecretsRequest
+	21, // 30: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
+	1,  // 31: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
+	3,  // 32: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
+	5,  // 33: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
+	7,  // 34: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
+	29, // 35: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	19, // 36: rootfence.v1.Sink.PassUnfenced:output_type -> rootfence.v1.PassUnfencedResponse
+	9,  // 37: rootfence.v1.Sink.OpenToken:output_type -> rootfence.v1.OpenTokenResponse
+	11, // 38: rootfence.v1.Sink.NoteToolServer:output_type -> rootfence.v1.NoteToolServerResponse
+	16, // 39: rootfence.v1.Sink.NoteSecrets:output_type -> rootfence.v1.NoteSecretsResponse
+	23, // 40: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
+	31, // [31:41] is the sub-list for method output_type
+	21, // [21:31] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_sink_proto_init() }

@@ -19,6 +19,8 @@ import (
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/guard/internal/spool"
+	"github.com/rootfence/rootfence/internal/wire/declared"
+	"github.com/rootfence/rootfence/internal/wire/traits"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -46,6 +48,8 @@ func newUnfenced(upstream *outbound.Upstream, config Config) (*unfenced, error) 
 type passing struct {
 	*unfenced
 	passage *gate.Passage
+	// isRead says that the request has no effects, by its method or by a declaration.
+	isRead bool
 	// refusal is why the request was not sent after all, or nil.
 	refusal error
 	// brokenOff is why the rest of its body was not sent, or nil.
@@ -67,7 +71,8 @@ func (b confirmedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// RoundTrip bounds the time from the request's last byte until the answer begins.
+// RoundTrip bounds the time from the request's last byte until the answer begins. The answer to a write
+// has that time again, and then lasts only while such requests pass, since a suspension waits for its end.
 // The request's context must end with its handler.
 func (u *passing) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
@@ -96,6 +101,13 @@ func (u *passing) RoundTrip(request *http.Request) (*http.Response, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	// A stream of events may never end.
+	if u.isRead {
+		u.passage.Ended()
+	} else {
+		late := time.AfterFunc(u.timeout, func() { cancel(u.passage.AwaitRefusal(ctx)) })
+		context.AfterFunc(ctx, func() { late.Stop() })
 	}
 	// A copy does not get trailers that were not announced, which would pass unmasked.
 	return new(*response), nil
@@ -154,7 +166,9 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 		}
 		out.Body = confirmedBody{readCloser{scan.through(out.Body), out.Body}, scan.check}
 		var withheld error
-		transport := &passing{unfenced: h.unfenced, passage: pass}
+		owner := declared.At(pass.Declarations, traits.Upstream{Place: h.place, Moved: h.moved})
+		isRead := guard.IsReadMethod(r.Method) || declared.NoEffects(owner, op) != ""
+		transport := &passing{unfenced: h.unfenced, passage: pass, isRead: isRead}
 		proxy := &httputil.ReverseProxy{
 			Transport: transport, ErrorLog: slog.NewLogLogger(h.log.Handler(), slog.LevelDebug),
 			Rewrite: func(p *httputil.ProxyRequest) {
@@ -163,9 +177,6 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 				removeOneHop(p.Out.Header)
 			},
 			ModifyResponse: func(answer *http.Response) error {
-				if guard.IsReadMethod(r.Method) {
-					pass.Ended() // A stream of events may never end.
-				}
 				removeOneHop(answer.Header)
 				h.bases.leadBaseToProxy(answer.Header, target)
 				if withheld = h.maskUnfenced(answer, asked); withheld != nil {

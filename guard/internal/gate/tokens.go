@@ -6,8 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -35,7 +37,8 @@ func (g *Gate) Pass(
 	progress := g.underWay.begin()
 	p.Ended = sync.OnceFunc(func() { g.underWay.end(progress.Passed) })
 	defer p.Ended()
-	pass, limited, err := g.guard.PassNumberedCall(ctx, call, progress)
+	answer, err := g.guard.PassNumberedCall(ctx, call, progress)
+	pass := answer.GetPass()
 	if pass || reason.Of(err) == reason.Unavailable || ctx.Err() != nil { // A yes may have been lost.
 		g.underWay.follow(progress.Passed)
 	}
@@ -45,7 +48,7 @@ func (g *Gate) Pass(
 	if err := p.Confirm(ctx); err != nil {
 		return err
 	}
-	p.Limited = limited
+	p.Limited, p.Declarations = answer.Limited, answer.Declarations
 	if g.timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), g.timeout)
@@ -58,12 +61,24 @@ func (g *Gate) Pass(
 type Passage struct {
 	// Limited says that the service allows only some calls.
 	Limited bool
+	// Declarations are the service's if they say that the call has no effects, and otherwise nil.
+	Declarations *apiv1.Declarations
 	// Ended says that the request can have no more effect. A suspension otherwise waits until Pass returns.
 	Ended func()
 
 	guard   *guard.Guard
 	refusal error
 	askedAt time.Time
+}
+
+// AwaitRefusal returns once a node says that requests without a token no longer pass, or ctx ends.
+func (p *Passage) AwaitRefusal(ctx context.Context) error {
+	for pause.For(ctx, limits.UnfencedPass) {
+		if pass, err := p.guard.PassUnfenced(ctx, true); !pass && reason.Of(err) != reason.Unavailable {
+			return cmp.Or(err, p.refusal)
+		}
+	}
+	return ctx.Err()
 }
 
 // Confirm returns nil if the request may be sent at once. It asks again if observe mode could have ended meanwhile.

@@ -88,54 +88,6 @@ func (s *Server) awaitLastPasses(ctx context.Context, state *pb.ControlState) bo
 // passWait is longer than a pass, since a clock may run slower, and a request is on its way.
 const passWait = limits.UnfencedPass + limits.UnfencedPass/4
 
-// OutlastPasses is awaitLastPasses for a suspension, which waits out the lease of a silent node.
-// It then waits until the requests that did pass at those services have ended.
-func (s *Server) OutlastPasses(ctx context.Context, state *pb.ControlState, of topology.Scope) bool {
-	if s.config.Cache.Adopt(state) != nil {
-		return false
-	}
-	answers := s.survey(ctx, state)
-	if s.outlastLeases(ctx, behind(state, answers)) != nil {
-		return false
-	}
-	heard := passes{of: of, passed: map[string]uint64{}, ended: map[string]uint64{}}
-	heard.add(answers)
-	// A silent node would make each round slow, and a proxy that lives reports to another.
-	answering := slices.DeleteFunc(s.others(), func(id topology.NodeID) bool { return answers[id] == nil })
-	for wait := passWait; pause.For(ctx, wait); wait = limits.UnfencedPass / 4 {
-		if heard.add(s.ask(ctx, answering, &pb.Probe{})); heard.haveEnded() {
-			return ctx.Err() == nil
-		}
-	}
-	return false
-}
-
-// passes has the highest numbers that any node has heard from each sender of some services.
-type passes struct {
-	of            topology.Scope
-	passed, ended map[string]uint64
-}
-
-func (p passes) add(answers map[topology.NodeID]*pb.Probe) {
-	for _, answer := range answers {
-		for _, at := range answer.GetStatus().GetUnfencedProgress() {
-			if topology.Covers(p.of, at.Service) {
-				p.passed[at.Sender] = max(p.passed[at.Sender], at.Passed)
-				p.ended[at.Sender] = max(p.ended[at.Sender], at.Ended)
-			}
-		}
-	}
-}
-
-func (p passes) haveEnded() bool {
-	for sender, passed := range p.passed {
-		if p.ended[sender] < passed {
-			return false
-		}
-	}
-	return true
-}
-
 // advance ends the shards' marks only once no request can pass, or a
 // root that began afterwards could be called fully fenced.
 func (s *Server) advance(ctx context.Context, o *pb.Observation, nonePasses func() bool) error {

@@ -45,9 +45,9 @@ type Config struct {
 	ActiveSigner string
 	// BeforeRoot must succeed before a shard is asked for a new root or epoch. It may be nil.
 	BeforeRoot func(ctx context.Context, shard *topology.Group) error
-	// OutlastPasses reports that no request without a token passes any more by a state before this one,
-	// and that those which passed at the services have ended.
-	OutlastPasses func(context.Context, *pb.ControlState, topology.Scope) bool
+	// FindPasses returns the suspended services at which a request without a token may still pass, or is under way.
+	// OutlastPasses first waits until there are none, or its context ends.
+	FindPasses, OutlastPasses func(context.Context, *pb.ControlState, topology.Scope) []string
 	// GatherTraffic returns the parts for traffic.Merge.
 	GatherTraffic func(context.Context, *apiv1.GetTopRequest) map[string]*apiv1.Top
 	// Leased is as in spawnapi.Config.

@@ -23,6 +23,8 @@ const maxServiceWaits = 16
 type serviceAnswers struct {
 	state      *pb.ControlState
 	partitions []partitionAnswer
+	// unfenced has the services at which a request without a token may still pass, or is under way.
+	unfenced []string
 }
 
 type partitionAnswer struct {
@@ -66,7 +68,7 @@ func (a *Server) followServiceStep(
 		a.awaitServiceStep(ctx, &partitions[i], until)
 		return nil
 	})
-	return serviceAnswers{state, partitions}
+	return serviceAnswers{state: state, partitions: partitions}
 }
 
 // awaitServiceStep asks at least once.
@@ -121,6 +123,11 @@ func (answers serviceAnswers) describe(standing *apiv1.ServiceSuspension) *apiv1
 		observed := control.FindObservation(answers.state, service).GetPhase() != control.ObserveOff
 		if observed && !slices.Contains(s.Observed, service) {
 			s.Observed = append(s.Observed, service)
+		}
+	}
+	for _, service := range answers.unfenced {
+		if s.All || s.Service == service {
+			draining = append(draining, &apiv1.Wait{Step: "unfenced", Service: service})
 		}
 	}
 	switch {

@@ -10,7 +10,6 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/base/phrase"
 	"github.com/rootfence/rootfence/internal/core/access"
-	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -45,10 +44,11 @@ func (a *Server) SuspendServices(
 	if len(own) < max(len(change.Suspend.Services), 1) {
 		return nil, errResumedSince
 	}
-	nonePasses := make(chan bool, 1)
-	go func() { nonePasses <- a.outlastPasses(ctx, state, r, until) }()
+	unfenced := make(chan []string, 1)
+	go func() { unfenced <- a.outlastPasses(ctx, state, r, until) }()
 	answers := a.followServiceStep(ctx, state, r, until)
-	if err := cmp.Or(a.checkKeyAfter(ctx), concludeSuspendServices(answers, <-nonePasses)); err != nil {
+	answers.unfenced = <-unfenced
+	if err := cmp.Or(a.checkKeyAfter(ctx), concludeSuspendServices(answers)); err != nil {
 		return nil, err
 	}
 	return answers.describeEach(own), nil
@@ -57,16 +57,17 @@ func (a *Server) SuspendServices(
 var errResumedSince = reason.Overruled.Errorf("a service has been resumed since this request suspended it; " +
 	"to suspend it again, send a new requestId")
 
-// outlastPasses reports that no request without a token passes at the services any more.
-func (a *Server) outlastPasses(ctx context.Context, state *pb.ControlState, of topology.Scope, until time.Time) bool {
+// outlastPasses returns the services whose requests without a token have not ended in time.
+func (a *Server) outlastPasses(
+	ctx context.Context, state *pb.ControlState, of topology.Scope, until time.Time,
+) []string {
 	// A caller that repeats short waits would otherwise never outlast a pass.
 	ctx, cancel := context.WithTimeout(ctx, max(time.Until(until), 3*limits.UnfencedPass))
 	defer cancel()
-	observed := func(o *pb.Observation) bool { return o.Phase != control.ObserveOff && topology.Covers(of, o.Service) }
-	return !slices.ContainsFunc(state.Observations, observed) || a.config.OutlastPasses(ctx, state, of)
+	return a.config.OutlastPasses(ctx, state, of)
 }
 
-func concludeSuspendServices(answers serviceAnswers, nonePasses bool) error {
+func concludeSuspendServices(answers serviceAnswers) error {
 	whole := answers.describe(&apiv1.ServiceSuspension{All: true})
 	switch waits := phrase.SomeOf(whole.WaitingOn, spellWait); {
 	case slices.ContainsFunc(answers.partitions, partitionAnswer.isOverruled):
@@ -74,10 +75,10 @@ func concludeSuspendServices(answers serviceAnswers, nonePasses bool) error {
 	case whole.State == revocation.HoldPending:
 		return reason.Pending.Errorf("new effects may still be admitted (waiting for %s); "+
 			"the suspension goes on, so repeat this call", waits)
-	case !nonePasses:
-		return reason.Pending.Errorf("requests without a token may still pass at %s, in observe mode, "+
-			"or are under way; the suspension goes on, so repeat this call",
-			phrase.SomeOf(whole.Observed, func(service string) string { return service }))
+	case len(answers.unfenced) > 0:
+		return reason.Pending.Errorf("requests without a token are under way at %s, or may still pass there; "+
+			"the suspension goes on, so repeat this call",
+			phrase.SomeOf(answers.unfenced, func(service string) string { return service }))
 	case whole.State == revocation.HoldDraining:
 		return reason.Pending.Errorf("nothing new is admitted, but effects may still land (open permits: %d; "+
 			"waiting for %s); the suspension goes on, so repeat this call", whole.OpenPermits, waits)
@@ -163,7 +164,10 @@ func (a *Server) ListServiceSuspensions(
 	if err != nil {
 		return nil, err
 	}
+	unfenced := make(chan []string, 1)
+	go func() { unfenced <- a.config.FindPasses(ctx, state, state.Map.Suspended) }()
 	answers := a.followServiceStep(ctx, state, state.Map.Suspended, time.Now())
+	answers.unfenced = <-unfenced
 	list := answers.describeEach(state.Suspensions.GetStanding())
 	if a.ordersRequests() {
 		for _, s := range list.Suspensions {

@@ -6,6 +6,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/wire/callpattern"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
@@ -38,6 +39,8 @@ func (h *hosted) PassUnfenced(_ context.Context, r *apiv1.PassUnfencedRequest) (
 	if h.server.config.Observes == nil {
 		return &apiv1.PassUnfencedResponse{}, nil
 	}
+	h.senders.deciding.RLock()
+	defer h.senders.deciding.RUnlock()
 	pass, err := h.server.config.Observes(h.name)
 	if err != nil {
 		return nil, err
@@ -51,6 +54,9 @@ func (h *hosted) PassUnfenced(_ context.Context, r *apiv1.PassUnfencedRequest) (
 		allowed := m.Allowed(h.name)
 		answer.Limited = len(allowed) > 0
 		answer.Pass = !answer.Limited || callpattern.Find(allowed, r.Call) != ""
+		if owner := m.Declarations(h.name); answer.Pass && declared.NoEffects(owner, r.Call) != "" {
+			answer.Declarations = owner
+		}
 	}
 	if !answer.Pass {
 		return answer, nil

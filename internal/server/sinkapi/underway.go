@@ -16,6 +16,10 @@ const maxSenders = 4096
 // senders remembers how far each proxy or gateway has come with its requests without a token.
 // Both numbers only rise, so reports may come in any order, and at any node.
 type senders struct {
+	// deciding is held from reading the cluster's state until the request is noted.
+	// So a list that is made after a suspension has every request that passed before it.
+	deciding sync.RWMutex
+
 	mu     sync.Mutex
 	byName map[string]sender
 }
@@ -52,6 +56,8 @@ func (s *senders) forgetSilent() {
 }
 
 func (s *senders) list(service string) (list []*apiv1.UnfencedProgress) {
+	s.deciding.Lock()
+	defer s.deciding.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.forgetSilent()
