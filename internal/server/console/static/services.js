@@ -32,6 +32,7 @@ const spell = (service) => service || "all services";
 
 /** @param {ServiceSuspension} suspension */
 function progress({ state, openPermits, observed }) {
+  if (state === "draining" && !openPermits) return badge("waiting", "requests without a token may be under way");
   if (state === "draining")
     return badge("waiting", `nothing new is admitted; calls still open: ${number(openPermits)}`);
   if (state === "forced") return badge("bad", "nothing new is admitted; an abandoned or lost call may still land");
