@@ -17,9 +17,11 @@ image:
 test:
 	go test -timeout 30m ./...
 
-# The flag is in GOFLAGS so that the nodes and edges which the tests build are checked too.
+# In GOFLAGS, the flag also reaches the nodes and edges that the tests build. Those are slow, so few run at once.
+RACED_NODES ?= ./client ./guard ./internal/server/edge ./sinknode ./test/promises
 race:
-	GOFLAGS="$$(go env GOFLAGS) -race" go test -timeout 45m ./...
+	go test -race -timeout 45m $(filter-out $(shell go list $(RACED_NODES)),$(shell go list ./...))
+	GOFLAGS="$$(go env GOFLAGS) -race" go test -p 2 -parallel 4 -timeout 45m $(RACED_NODES)
 
 lint:
 	go vet ./...

@@ -9,12 +9,20 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [A Celery chord is refused](adapters/chord-is-refused.md) | open |
+| [A person's edit of a retried subgraph is ignored, and the uncorrected write is made](adapters/edit-of-retried-subgraph-is-lost.md) | open |
+| [An edited node's parallel writes repeat an equal write](adapters/edited-nodes-parallel-writes-double.md) | open |
+| [An edited node's changed writes need a quadratic number of requests](adapters/edited-nodes-writes-take-quadratic-time.md) | open |
 | [A job's retry doubles a write when its agent's parallel calls come in another order](adapters/parallel-tools-double-write-in-retry.md) | open |
+| [A resumed subgraph repeats its finished writes if its delegate has another name](adapters/renamed-delegate-restarts-subgraph.md) | open |
 | [A failed write gets a new key if its delegate is tried again](adapters/retried-delegate-doubles-write.md) | open |
 | [A retry policy on an entrypoint repeats the writes of its finished tasks](adapters/retried-entrypoint-doubles-write.md) | open |
+| [A retried subgraph repeats a write that has a key of its own](adapters/retried-subgraph-forgets-write-with-own-key.md) | open |
+| [A wrapped ToolNode's retry repeats its write in a thread that began with an edit](adapters/seeded-thread-doubles-tools-write.md) | open |
+| [A stopped delegate acts under a new carrier in a thread that began outside a run](adapters/thread-begun-outside-run-escapes-stop.md) | open |
 | [A stopped agent with a checkpointer of its own got a new carrier in a retry](adapters/agent-with-memory-escapes-stop.md) | fixed in part |
 | [Jobs that BullMQ dropped as duplicates filled their root](adapters/dropped-duplicates-fill-root.md) | fixed in part |
 | [After an edit of the state, a node's corrected job got KEY_REUSED](adapters/edited-nodes-job-cannot-write.md) | fixed in part |
+| [A BullMQ job that is retried with `resetAttemptsStarted` doubles its agent's write](adapters/reset-job-doubles-agents-write.md) | fixed in part |
 | [A retried job repeated the effects of its agent or graph](adapters/retried-job-repeats-agent.md) | fixed in part |
 | [A retry cannot get past a bad answer that its subgraph has saved](adapters/retried-subgraph-keeps-its-bad-answer.md) | fixed in part |
 | [A retried job failed for good because its finished agent was sealed](adapters/retry-meets-sealed-agent.md) | fixed in part |
@@ -37,6 +45,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A child's stop ended the run that had lent its token](adapters/childs-stop-ends-run-that-lent-its-token.md) | fixed |
 | [After an edit of the state, a node's corrected write got KEY_REUSED](adapters/corrected-state-cannot-write.md) | fixed |
 | [A live root's add hung while another root was suspended](adapters/debounced-add-waits-for-other-root.md) | fixed |
+| [A revoked root's queued BullMQ job runs under the token of a dropped duplicate](adapters/duplicates-update-moves-job-to-other-root.md) | fixed |
 | [In Python, an edit after an approval revives a stopped agent and repeats the node's writes](adapters/edit-after-approval-revives-stopped-agent.md) | fixed |
 | [An edit that takes one write away makes the next one again](adapters/edit-that-drops-a-write-doubles-the-next.md) | fixed |
 | [An edit of a thread's state repeated the waiting node's writes](adapters/edited-state-doubles-write.md) | fixed |
@@ -45,6 +54,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [In JavaScript, a fork skips the write of a node that returns nothing](adapters/fork-skips-write-of-node-without-result.md) | fixed |
 | [A chain's later task that was given its sender's headers ran under the sender's carrier](adapters/forwarded-headers-skip-chain-task.md) | fixed |
 | [A frozen tool makes a fenced OpenAI agent throw TypeError](adapters/frozen-tool-breaks-fenced-agent.md) | fixed |
+| [A fenced OpenAI agent cannot run with a frozen client-side tool search](adapters/frozen-tool-search-loses-its-executor.md) | fixed |
+| [A Celery chain is sent without error into a full root, and its fenced task never runs](adapters/full-root-loses-chain-silently.md) | fixed |
 | [A LangGraph agent that was killed and resumed repeated a write](adapters/graph-resumed-after-kill-doubles-write.md) | fixed |
 | [A guard settled a 4xx with Retry-After as refused for good](adapters/guard-makes-rate-limit-final.md) | fixed |
 | [A graph that middleware runs after a tool call gets the names of the one before it](adapters/hooks-second-graph-skips-write.md) | fixed |
@@ -133,6 +144,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [After an accepted loss, `audit` failed for good](archive/audit-fails-after-accepted-loss.md) | fixed |
 | [A restored audit log lacked its first events, and an incident crashed the shard](archive/audit-gap-crashes-restore.md) | fixed |
 | [A restored cluster could not take a backup of its archive from before the restore](archive/backup-from-before-restore-is-refused.md) | fixed |
+| [A period's bundle lacks a revoked root that a restore by 0.6.0 had ended](archive/bundle-lacks-root-of-earlier-restore.md) | fixed |
 | [After an accepted loss, `archive check` exited 3 for good](archive/check-fails-for-good-after-accepted-loss.md) | fixed |
 | [Without a retired key, `archive check` never found the archive sound](archive/check-never-sound-without-retired-key.md) | fixed |
 | [Commands blamed a timeout when the archive lacked a root](archive/commands-hide-missing-archive.md) | fixed |
@@ -149,6 +161,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A kept revoke cut epochs that began after its call had ended](archive/kept-revoke-cuts-newer-epoch.md) | fixed |
 | [One root's kept revoke stopped its whole shard](archive/kept-revoke-stalls-other-roots.md) | fixed |
 | [A leaked key cut roots after its own revoke had been kept](archive/key-outruns-its-kept-revoke.md) | fixed |
+| [A restore that is killed during its copy refuses the same command](archive/killed-restore-refuses-same-command.md) | fixed |
 | [A restore's "known until" fell far behind in rolling restarts](archive/known-until-lags.md) | fixed |
 | [Old roots left for the archive before they were indexed](archive/labels-lost-after-upgrade.md) | fixed |
 | [After a rotation, a restore still needed the leaked signing key](archive/leaked-key-ends-restores.md) | fixed |
@@ -167,6 +180,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [An old root was found only by the exact case of an address](archive/old-roots-by-exact-case.md) | fixed |
 | [With an old trust file, `--older-point` left out history that was whole](archive/older-point-skips-whole-history.md) | fixed |
 | [A restore had no trace of an open permit](archive/open-permit-vanishes.md) | fixed |
+| [A restore's printed commands declare one API's behavior of another](archive/pasted-restore-declares-for-other-upstream.md) | fixed |
 | [A pending stop was acknowledged once its carrier's birth root had left for the archive](archive/pending-stop-turns-acknowledged.md) | fixed |
 | [A refused call erased a restored root's warning that a call may still land](archive/recall-erases-mark-of-open-call.md) | fixed |
 | [One late spawn under a large archived root panicked each leader](archive/recall-of-large-epoch-crashes.md) | fixed |
@@ -218,6 +232,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 |---|---|
 | [A rebound carrier's step was refused as soon as its new root was full](authority/full-new-root-refuses-step.md) | open |
 | [No certificate just after an acknowledgement](authority/no-certificate-after-acknowledgement.md) | open |
+| [The list of incidents counts a finished root once for each stopped carrier](authority/incident-list-counts-late-stops.md) | fixed in part |
+| [A partial stop is shown as acknowledged while a descendant acts](authority/partial-stop-is-shown-acknowledged.md) | fixed in part |
 | [After a rebind back to the birth root, children were still born under the other root](authority/rebind-back-changes-nothing.md) | fixed in part |
 | [An identity's repeated CreateRoot is refused](authority/repeated-create-by-identity-is-refused.md) | fixed in part |
 | [A seal's certificate places a carrier on a person's word, and names no person](authority/seal-names-no-person.md) | fixed in part |
@@ -270,6 +286,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [After a restore, the same `revoke --out` destroyed the saved certificate](authority/rerun-overwrites-final-certificate.md) | fixed |
 | [A resume of two roots answered INVALID, and one ran again](authority/resume-invalid-resumes.md) | fixed |
 | [A resume that had worked was reported as REVOKED](authority/resume-revoked-resumed.md) | fixed |
+| [A partial stop's bundle verifies once its root is revoked, although a descendant's call may land](authority/revoke-makes-partial-stops-bundle-whole.md) | fixed |
 | [A revoke with a request id was dropped if its caller hung up during an election](authority/revoke-with-id-dropped-at-hang-up.md) | fixed |
 | [A root's id was read as a token](authority/root-id-read-as-secret.md) | fixed |
 | [A scope of every request and every tool covered atomic effects](authority/scope-covers-atomic-effects.md) | fixed |
@@ -291,7 +308,10 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A stop's incident took in the other carriers of a finished run](authority/stops-incident-takes-strangers.md) | fixed |
 | [A stream gave certificates after its trust was removed](authority/stream-outlives-removed-trust.md) | fixed |
 | [A very late copy of a Suspend acted again](authority/suspend-repeats-when-very-late.md) | fixed |
+| [A finish that got `SUSPENDED` is in a certificate](authority/suspended-finish-is-certified.md) | fixed |
 | [A stop sent the operator to a tree that lacked the descendants](authority/tree-lacks-descendants-that-stop-refers-to.md) | fixed |
+| [A holder with a key in its name cannot get its permit again after the upgrade](authority/upgraded-holder-loses-its-permit.md) | fixed |
+| [A blocked root is reauthorized and acts, if 0.6.0 gave it a label with a secret](authority/upgraded-root-passes-its-block.md) | fixed |
 | [After an upgrade, a stop spares a grandchild from the carrier's second root](authority/upgraded-stop-spares-line-of-second-root.md) | fixed |
 | [After the upgrade, a stop spared a grandchild that 0.6.0 had rebound](authority/upgraded-stop-spares-moved-grandchild.md) | fixed |
 | [A rebound workflow grew so large that no root could take it](authority/workflow-outgrows-every-rebind.md) | fixed |
@@ -308,6 +328,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A Go client never left an edge whose zone was cut off](edges/client-stays-in-cut-off-zone.md) | fixed |
 | [An edge that was added again lost the operator's certificate and data directory](edges/edge-added-again-loses-its-certificate.md) | fixed |
 | [Through an edge, a token that was too large was called an unknown API key](edges/edge-calls-large-token-unknown-key.md) | fixed |
+| [While one sink is down, another's restart moves an edge to the third sink's odd upstream](edges/edge-stays-with-odd-node-in-a-tie.md) | fixed |
 | [A good commit got `FORBIDDEN` because it shared a batch with another service's call](edges/mixed-batch-gets-forbidden.md) | fixed |
 | [In an outage, an edge closed JSON callers' connections each second without notice](edges/outage-closes-hot-connections-unannounced.md) | fixed |
 | [A short outage moved an edge to one odd node's settings for good](edges/outage-moves-edge-to-odd-nodes-settings.md) | fixed |
@@ -318,8 +339,12 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [A failed read makes a revoke wait for another root's helper](mcp/failed-read-ties-revoke-to-others-helper.md) | open |
 | [A stdio server's list of tools once did not come](mcp/mcp-listing-hung-once.md) | open |
+| [A read that failed long ago makes a revoke need the gateway](mcp/old-failed-read-holds-revoke.md) | open |
+| [A sealed sub-agent's thread goes on after the stop of its parent](mcp/stop-spares-sealed-childs-thread.md) | open |
 | [A failed read's helper acted after the acknowledgement](mcp/failed-read-starts-helper.md) | fixed in part |
+| [Failed reads use up a long-lived root's permits](mcp/failed-reads-fill-gateway.md) | fixed in part |
 | [A revoke locked a rebound carrier out of a stdio server](mcp/mcp-rebound-carrier-locked-out.md) | fixed in part |
 | [A task's id that was given out again showed a sibling's result](mcp/mcp-reused-id-gives-siblings-result.md) | fixed in part |
 | [A helper that starts after a read's error outlasts the revoke](mcp/read-answered-with-error-starts-helper.md) | fixed in part |
@@ -339,6 +364,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A service stayed held after `service set` had ended](mcp/hold-outlives-its-command.md) | fixed |
 | [`make independent-check` failed at the MCP gateway](mcp/independent-check-fails-at-the-gateway.md) | fixed |
 | [A late declaration lets a failed read's helper outlast the revoke](mcp/late-declaration-frees-reads-helper.md) | fixed |
+| [A live parent cannot ask about its rebound child's task](mcp/live-parent-loses-rebound-childs-task.md) | fixed |
 | [A tool that had acted was certified as refused](mcp/mcp-acted-but-refused.md) | fixed |
 | [After a short suspension, a carrier's quick MCP calls waited for its longest](mcp/mcp-brief-suspension-stalls-parallel-calls.md) | fixed |
 | [A clean stop of the gateway lost the outcomes of finished tasks](mcp/mcp-clean-stop-strands-finished-task.md) | fixed |
@@ -395,6 +421,9 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A rebound carrier's task stayed with its first root](mcp/rebound-carriers-task-stays-with-dead-root.md) | fixed |
 | [A settled spare is taken to cover a later read](mcp/settled-spare-covers-later-read.md) | fixed |
 | [A stale view threw away a person's confirmation](mcp/stale-view-discards-confirmation.md) | fixed |
+| [A stop breaks off a sibling's call that is declared to have no effects](mcp/stop-breaks-siblings-declared-call.md) | fixed |
+| [A stop uses up the key of a sibling's call that is between two rounds](mcp/stop-breaks-siblings-round.md) | fixed |
+| [The stop of a carrier without helpers kills a live sibling's helper](mcp/stop-kills-siblings-helper.md) | fixed |
 | [A suspension threw away an agent's confirmation](mcp/suspension-discards-agents-confirmation.md) | fixed |
 | [A withheld task held the revoke until a person came](mcp/withheld-task-needs-person.md) | fixed |
 
@@ -402,9 +431,11 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [`revoke --carrier` stops a carrier under a root that its question did not show](operating/stop-prompt-takes-unshown-root.md) | open |
 | [The console stopped the wrong agents, or said what was not so](operating/console-untruths.md) | fixed in part |
 | [A backup under test acknowledged the original's revoke](operating/copy-acknowledges-originals-revoke.md) | fixed in part |
 | [A node died, or froze, with the reader of its log](operating/log-reader-gone.md) | fixed in part |
+| [A worker's live token in its permit's operation, holder or reference reaches auditors](operating/permits-texts-show-token.md) | fixed in part |
 | [A refused `service add` used up the service's name](operating/refused-service-add-burns-name.md) | fixed in part |
 | [Replacing a running sink stranded its proxied calls](operating/replace-strands-proxied-calls.md) | fixed in part |
 | [A revoked API key started an epoch, and got its token](operating/revoked-key-gets-new-root.md) | fixed in part |
@@ -413,19 +444,30 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [`permit amend --from DIR` amended the effects of carriers outside the incident](operating/amend-from-directory-takes-strangers.md) | fixed |
 | [`permit amend` ignored a second column of outcomes](operating/amend-ignores-second-outcome-column.md) | fixed |
 | [`permit amend` refused the row of a key that had been retried](operating/amend-refuses-row-of-retried-key.md) | fixed |
+| [`permit amend --from` silently skips the rows above a table's header](operating/amend-skips-rows-above-header.md) | fixed |
 | [One ledger row with fewer columns amended every unknown effect of its root](operating/amend-takes-rows-for-whole-root.md) | fixed |
 | [`status` and `safe-to-restart` took a node that answers for fit](operating/answering-is-not-fitness.md) | fixed |
 | [A live API key in a block's label reaches auditors and the archive](operating/blocks-label-shows-key.md) | fixed |
 | [A busy node was taken for stopped, and cut off from its calls](operating/busy-node-taken-for-stopped.md) | fixed |
 | [`revoke` said that a carrier stops only with its whole root](operating/carriers-id-is-told-to-revoke-root.md) | fixed |
 | [Four commands left something out](operating/commands-leave-things-unsaid.md) | fixed |
+| [A link in Busiest turned into another root's](operating/console-busiest-link-changes-root.md) | fixed |
+| [The console said that a sealed carrier does not exist](operating/console-denies-sealed-carrier.md) | fixed |
 | [The console lifted a newer block, or ended a newer suspension of a service, than it had shown](operating/console-ends-newer-block-or-suspension.md) | fixed |
+| [The console misreported resumes](operating/console-misreports-resumes.md) | fixed |
+| [A console page that was opened while its node was down never loaded](operating/console-page-never-loads-after-outage.md) | fixed |
+| [The console said that a stopped, rebound carrier may go on](operating/console-says-stopped-carrier-may-go-on.md) | fixed |
+| [The console stopped a carrier under a root that its question had not shown](operating/console-stop-takes-unshown-root.md) | fixed |
+| [The console told a limited key that there are no roots or effects](operating/console-tells-limited-key-nothing-exists.md) | fixed |
+| [A root's page called a stopped carrier live, and one that ran on revoked](operating/console-tree-misstates-stopped-carriers.md) | fixed |
+| [The console worded stops as revoked roots](operating/console-words-stops-as-roots.md) | fixed |
 | [A marked copy at a stopped node's address acknowledged the original's revoke](operating/copy-at-down-nodes-address-takes-revoke.md) | fixed |
 | [A backup under test ended the original's suspension of a service](operating/copy-ends-originals-suspension.md) | fixed |
 | [Commands with a copy's cluster file acted on the original](operating/copys-commands-act-on-original.md) | fixed |
 | [A moved copy's `status` gave the original's URLs as its own nodes', and called them up](operating/copys-status-shows-originals-urls.md) | fixed |
 | [dev deleted the operator's new key](operating/dev-forgets-new-operator-key.md) | fixed |
 | [dev overwrote its only operator key](operating/dev-loses-operator-key.md) | fixed |
+| [`rootfence dev` does not start on a copy of its directory](operating/dev-never-starts-on-its-backup.md) | fixed |
 | [A distrusted key came back into trust.json](operating/distrusted-key-returns-to-trust-file.md) | fixed |
 | [A distrusted key of a lost cluster came back into trust.json](operating/earlier-key-returns-to-trust-file.md) | fixed |
 | [An edge that was removed and added again kept its old port and services](operating/edge-added-again-keeps-old-settings.md) | fixed |
@@ -457,7 +499,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Pages that disagreed with each other, or with the code](operating/pages-and-code-disagreed.md) | fixed |
 | [Pages of 0.6.0 contradicted each other or the code](operating/pages-contradicted-each-other.md) | fixed |
 | [A paused edge brought back a removed trust, a withdrawn declaration or observe mode](operating/paused-edge-undoes-later-change.md) | fixed |
-| [A worker's live token in its permit's operation, holder or reference reaches auditors](operating/permits-texts-show-token.md) | fixed |
 | [A name such as `db1.e30.example.com` was taken for a token](operating/plain-name-is-taken-for-token.md) | fixed |
 | [Prune could delete a row whose permit was open](operating/prune-trusts-one-nodes-map.md) | fixed |
 | [The README's go get did not give a program that builds](operating/readme-go-get.md) | fixed |
@@ -468,6 +509,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A repeated `service add` made another key under the same id](operating/repeated-service-add-makes-other-key.md) | fixed |
 | [A repeated `service add` made another key while the service had no leader](operating/repeated-service-add-without-leader.md) | fixed |
 | [A node that was replaced during a move left its packs behind](operating/replaced-node-skips-move.md) | fixed |
+| [`resume` through an edge fails for a service's suspension that has ended](operating/resume-at-edge-names-ended-suspension.md) | fixed |
 | [`resume` exited 0 while the root's service still refused it](operating/resume-exits-0-at-suspended-service.md) | fixed |
 | [A key was reported retired while it was still the active one](operating/retire-without-use.md) | fixed |
 | [A retired signing key stayed in the operator's directory](operating/retired-signing-key-stays-in-directory.md) | fixed |
@@ -530,7 +572,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Behind PgBouncer, a stopped process holds up a revoke](postgres-and-river/pgbouncer-stopped-holder-holds-revoke.md) | open |
 | [A plugin that encrypts arguments made a repeated insert act twice](postgres-and-river/plugin-makes-repeated-insert-act-twice.md) | open |
 | [A rebound agent's unique job ran twice](postgres-and-river/rebound-parents-unique-job-runs-twice.md) | open |
-| [pgguard rolled back every COMMIT that took over 10 s](postgres-and-river/slow-commit-never-commits.md) | open |
 | [A refused follow-up held the revoke that had refused it](postgres-and-river/follow-up-insert-holds-revoke.md) | fixed in part |
 | [A stopped carrier's unique job swallowed a live sibling's insert](postgres-and-river/stopped-siblings-unique-job-swallows-insert.md) | fixed in part |
 | [A suspension spent a River job's attempt](postgres-and-river/suspension-spends-jobs-attempt.md) | fixed in part |
@@ -557,6 +598,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A running copy of PostgreSQL was taken for the original](postgres-and-river/running-copy-is-taken-for-the-original.md) | fixed |
 | [A service's other resolver voided pgguard's attempts](postgres-and-river/second-resolver-voids-transactions.md) | fixed |
 | [pgguard hung on a connection that fell silent at COMMIT](postgres-and-river/silent-connection-hangs-commit.md) | fixed |
+| [pgguard rolled back every COMMIT that took over 10 s](postgres-and-river/slow-commit-never-commits.md) | fixed |
 | [A suspension made a job with one attempt act twice](postgres-and-river/suspension-repeats-jobs-effect.md) | fixed |
 | [Two promotions gave one identity](postgres-and-river/two-promotions-one-identity.md) | fixed |
 | [A unique job ran twice under one root](postgres-and-river/unique-job-runs-twice-under-one-root.md) | fixed |
@@ -587,14 +629,17 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [With a dead node, an observed service's suspension with a short wait never succeeds](proxy/dead-node-fails-short-suspensions.md) | open |
 | [Two siblings that mean two equal effects get one](proxy/equal-calls-of-siblings-are-one.md) | open |
 | [A plain 201 with a `Location` holds its revoke](proxy/location-of-no-job-holds-revoke.md) | open |
 | [Two siblings get one payment, and the certificate counts two](proxy/siblings-share-one-payment.md) | open |
+| [A request without a token lands after a suspension if its node stays silent](proxy/silent-proxy-escapes-suspension.md) | open |
 | [A sink without a replica refuses a newly added shared service](proxy/spare-sink-refuses-added-service.md) | open |
 | [A sibling's repeat of a redirected request pays again after an upgrade from 0.5.0](proxy/upgrade-changes-redirected-upstream-key.md) | open |
 | [An attempt that a node of 0.4.0 left open holds its revoke after the upgrade](proxy/upgraded-follower-never-voids.md) | open |
 | [`service set --job-never` panicked an authority of 0.4.0, which could not restart](proxy/job-never-crashes-old-authority.md) | fixed in part |
 | [Allowing a header that was left out changed keys](proxy/left-out-header-allowed-pays-twice.md) | fixed in part |
+| [An edge that started while its predecessor drained never had its lock](proxy/quick-restart-leaves-edge-no-lock.md) | fixed in part |
 | [Following a 303 could give `KEY_REUSED`](proxy/redirect-key-reused.md) | fixed in part |
 | [A request without a token was sent after observe mode had ended](proxy/request-outwaits-observe-mode.md) | fixed in part |
 | [A retry after a followed 307 got `KEY_REUSED`](proxy/retry-after-307-gets-422.md) | fixed in part |
@@ -603,8 +648,10 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Allowing a tenant's header made two tenants' payments one](proxy/allowed-tenant-header-merges-payments.md) | fixed |
 | [A second boundary took an override past the check](proxy/boundary-decoy-passes-override.md) | fixed |
 | [A retry through a 307 with brackets got 422 from Python's clients](proxy/bracket-in-hop-gets-422.md) | fixed |
+| [A request without a token lands after a suspension if its node pauses briefly](proxy/briefly-paused-proxy-escapes-suspension.md) | fixed |
 | [A key such as `3,3` lost its replay at the upgrade](proxy/comma-key-loses-its-replay.md) | fixed |
 | [A copy of a redirected request got `KEY_REUSED`, though its effect had happened](proxy/copy-of-redirected-request-gets-422.md) | fixed |
+| [A suspension that waits for a dead edge's request does not end after the minute](proxy/dead-edge-holds-waiting-suspension.md) | fixed |
 | [A `service set` just after a proxy's first start kept half of a list](proxy/early-set-forgets-configured-headers.md) | fixed |
 | [An edge kept the settings of a node that was down](proxy/edge-keeps-dead-nodes-settings.md) | fixed |
 | [An edge's public name chose a service](proxy/edges-public-name-chooses-service.md) | fixed |
@@ -635,10 +682,12 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A job that said "Succeeded" held its revoke, since "succeeded" was set](proxy/job-status-in-another-case.md) | fixed |
 | [A job whose status was still null or absent was `committed`](proxy/job-with-no-status-yet.md) | fixed |
 | [A key that was repeated on one line made a second effect](proxy/joined-keys-make-second-effect.md) | fixed |
+| [A quiet stream with a key is not cut off a minute after its agent has gone](proxy/keyed-quiet-stream-outlasts-its-agent.md) | fixed |
 | [A read that started a job was taken for a poll](proxy/known-status-path-hides-new-job.md) | fixed |
 | [An agent's last poll of a finished job held its revoke](proxy/late-poll-holds-revoke.md) | fixed |
 | [A later `--no-effects` matched a permit's label, and not its call](proxy/later-declaration-matches-label.md) | fixed |
 | [A new `--no-effects` did not end a call that was under way](proxy/later-no-effects-ends-nothing.md) | fixed |
+| [A suspension is listed as acknowledged while a request without a token is under way](proxy/listed-suspension-ignores-unfenced-call.md) | fixed |
 | [The read after a long 303 got 422 at another proxy](proxy/long-303-gets-422-elsewhere.md) | fixed |
 | [An answer with a very long `Location` left its permit open](proxy/long-location-leaves-permit-open.md) | fixed |
 | [A multipart/related upload was read as JSON](proxy/multipart-related-taken-for-json.md) | fixed |
@@ -648,6 +697,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [An old caller could not follow a redirect to another server](proxy/observe-breaks-outside-redirect.md) | fixed |
 | [An S3 client that signs for itself could not pass in observe mode](proxy/observe-breaks-s3-signature.md) | fixed |
 | [In observe mode an upload was cut off after 30 s](proxy/observe-cuts-long-upload.md) | fixed |
+| [A request without a token lands after a suspension if observe mode was turned off first](proxy/observe-off-hides-call-from-suspension.md) | fixed |
 | [A request without a token passed the list of allowed calls](proxy/observe-passes-the-allow-list.md) | fixed |
 | [In observe mode, clean answers in another charset were withheld](proxy/observe-withholds-clean-answers.md) | fixed |
 | [In a rolling upgrade, a 0.4.0 leader ended a job that was not listed yet](proxy/old-leader-ends-unlisted-job.md) | fixed |
@@ -661,7 +711,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [After an upgrade or a key's rotation, a poll held the revoke](proxy/poll-after-upgrade-holds-revoke.md) | fixed |
 | [A 404 ended a job that was still running](proxy/presumed-job-ends-on-404.md) | fixed |
 | [A proxy on a node with no replica of its service answered 503 for good](proxy/proxy-with-no-replica-never-serves.md) | fixed |
-| [An edge that started while its predecessor drained never had its lock](proxy/quick-restart-leaves-edge-no-lock.md) | fixed |
 | [A job that had already failed in its first answer was certified as committed](proxy/quickly-failed-job-is-certified-committed.md) | fixed |
 | [A stream that sent nothing held a revoke](proxy/quiet-subscription-holds-revoke.md) | fixed |
 | [A range came with the whole object's checksum](proxy/range-keeps-whole-checksum.md) | fixed |
@@ -677,6 +726,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Withdrawing the job flags let a resolver end a running job](proxy/replaced-settings-end-running-job.md) | fixed |
 | [A node that had just started answered replays with STALE_VIEW](proxy/replay-at-a-starting-node.md) | fixed |
 | [A resolver's `committed` ended a job that was still running](proxy/resolver-202-ends-running-job.md) | fixed |
+| [A resolver's `failed` voids a write that the API had accepted with a 202](proxy/resolver-voids-accepted-job.md) | fixed |
 | [An unchanged retry got 422 after two more changes of the settings](proxy/retry-422-after-settings.md) | fixed |
 | [A retry was led to a location that had not taken its key](proxy/retry-after-changing-307-gets-422.md) | fixed |
 | [A running job was `committed` at one 400](proxy/running-job-ends-at-a-400.md) | fixed |
@@ -690,6 +740,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [One stream of events held a suspension for good](proxy/subscription-holds-suspension.md) | fixed |
 | [A suspension made a slow read's key answer 424 for good](proxy/suspension-loses-reads-answer.md) | fixed |
 | [A trailing slash widened a scope](proxy/trailing-slash-widens-scope.md) | fixed |
+| [A stream that answers a POST without a token holds a suspension without end](proxy/unfenced-post-stream-holds-suspension.md) | fixed |
 | [An upload without a token landed after a suspension](proxy/unfenced-upload-outlasts-suspension.md) | fixed |
 | [An answer whose charset is in no registry was withheld](proxy/unknown-charset-loses-answer.md) | fixed |
 | [An answer that the proxy had not kept hid its job](proxy/unread-answer-hides-job.md) | fixed |
@@ -709,6 +760,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 |---|---|
 | [With one node gone and a second disk lost, no command brings the group back](replication/lost-node-and-lost-disk-have-no-way-out.md) | open |
 | [One member that is low on disk stops its groups' effects](replication/one-low-disk-stops-effects.md) | open |
+| [A handover ends calls as unknown while every disk is slow](replication/slow-disks-spoil-handover.md) | open |
 | [A member on a backup overwrote the newest disks, or spliced its history onto theirs](replication/backup-overwrites-newest-disks.md) | fixed in part |
 | [A write that waited for a processor passed for a slow disk](replication/busy-writer-passes-for-slow-disk.md) | fixed in part |
 | [Snapshots filled a disk that was over half full, at every start](replication/catch-up-fills-disk.md) | fixed in part |
@@ -721,6 +773,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Another cluster's log with one entry more led, if the whole group restarted in the upgrade](replication/foreign-disk-leads-after-restart.md) | fixed in part |
 | [A clean stop ends calls at other nodes as unknown](replication/handover-loses-answers.md) | fixed in part |
 | [After a loss of power, an old `last-batch` hid the loss of two logs' ends](replication/last-batch-hides-lost-ends.md) | fixed in part |
+| [A node that returns to its address after an offline move does not rejoin](replication/node-that-moves-back-is-not-dialled.md) | fixed in part |
 | [A node that crashes while another is down waits for it](replication/second-crash-waits-for-a-person.md) | fixed in part |
 | [Two logs that had lost their ends followed a member that lagged](replication/short-logs-follow-lagging-member.md) | fixed in part |
 | [A node behind a slow link never caught up](replication/slow-link-snapshots.md) | fixed in part |
@@ -763,6 +816,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [One broken link stopped live roots](replication/one-broken-link.md) | fixed |
 | [At cluster version 6, one moved directory stopped a group that had two originals](replication/one-moved-disk-stops-group-in-upgrade.md) | fixed |
 | [One root's open permits stopped all other roots on a small disk](replication/one-root-hoards-the-reserve.md) | fixed |
+| [Two members elect no leader if one of them has a slow disk](replication/one-slow-disk-stops-election.md) | fixed |
 | [A node of the authority panicked on a sink's disk](replication/other-nodes-disk-panics.md) | fixed |
 | [After a swap of volumes was undone, the authority refused its own disk](replication/own-disk-refused-after-swap.md) | fixed |
 | [One read error at a start discarded a sound disk](replication/passing-read-error-drops-disk.md) | fixed |
@@ -771,13 +825,16 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [`node remove` took a node that still voted](replication/remove-takes-leaving-voter.md) | fixed |
 | [A member that repair had replaced supplied its old log](replication/replaced-member-serves-old-log.md) | fixed |
 | [A replaced node returns to empty disks, and the group forgets](replication/replaced-node-returns-to-empty-disks.md) | fixed |
+| [A second clean stop of a node with a bad sector keeps its group down](replication/restart-with-bad-sector-stops-group.md) | fixed |
 | [Files that were put back on every node forgot a revoke](replication/restored-files-forget-revoke.md) | fixed |
 | [The results of open permits filled a disk that was at its reserve](replication/results-overrun-the-reserve.md) | fixed |
 | [The scrubber listed a store's files while Pebble took the list apart](replication/scrub-races-a-flush.md) | fixed |
 | [A shard forgot a revoke after a loss of power during a move](replication/shard-forgets-revoke-during-move.md) | fixed |
+| [A new node's share still makes it low on disk](replication/share-brings-reserve-to-small-disk.md) | fixed |
 | [A new node got more than its disk could hold](replication/share-fills-small-disk.md) | fixed |
 | [Any node could read the whole audit log](replication/sink-reads-the-audit-log.md) | fixed |
 | [On slow disks, a clean stop still ended calls as unknown](replication/slow-commit-outlasts-handover.md) | fixed |
+| [Repair passes over a spare on whose disk the replica fits](replication/small-spare-is-never-used.md) | fixed |
 | [A sink with no replica refused its own disk after a swap was undone](replication/spare-refuses-own-disk-after-swap.md) | fixed |
 | [An old disk joined on a stale keepsake](replication/stale-keepsake-lets-old-disk-join.md) | fixed |
 | [Swapped nodes passed for a repeat if the first had once been a member](replication/swapped-move-from-former-member.md) | fixed |
@@ -788,6 +845,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A passing error of a store lost the last confirmed effect](replication/unread-store-loses-last-entry.md) | fixed |
 | [An upgraded node without room for a snapshot waits for a person](replication/upgrade-needs-room-for-snapshot.md) | fixed |
 | [A group stays leaderless after its last member was upgraded](replication/upgraded-group-still-wants-vouch.md) | fixed |
+| [A node that waits for a sound copy looks for no other decay](replication/waiting-scrubber-reads-no-other-store.md) | fixed |
 
 ## sdks
 
@@ -818,7 +876,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [In observe mode, a service without a secret loses its answers while most sinks are away](secrets/outage-withholds-unfenced-answers.md) | open |
 | [Reasons that an earlier release stored still showed their secrets](secrets/old-reasons-show-secrets.md) | fixed in part |
 | [A resolver's question and a gateway's handshake skipped the record of secrets](secrets/resolver-and-handshake-skip-the-record.md) | fixed in part |
 | [With two services before one API, an agent read the other's OAuth token](secrets/sibling-service-shows-oauth-token.md) | fixed in part |
@@ -826,7 +883,9 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A URL in a body can lead a client to send its token elsewhere](secrets/body-url-leads-token-away.md) | assumed |
 | [A key that was rotated under an earlier release is not masked after the upgrade](secrets/upgrade-forgets-former-secret.md) | assumed |
 | [A node that was added showed former secrets and other nodes' tokens](secrets/added-node-shows-former-secret.md) | fixed |
+| [A key in the note of `permit confirm-ended --all-lost` reaches the archive](secrets/all-lost-note-puts-key-in-archive.md) | fixed |
 | [A key that is the user of Basic authentication was shown](secrets/basic-user-key-not-masked.md) | fixed |
+| [An operator's key sends another service's credential to a host that its file does not name](secrets/borrowed-file-goes-home-with-service.md) | fixed |
 | [A Host line in the credential file was never sent](secrets/credential-host-not-sent.md) | fixed |
 | [An answer in an EBCDIC charset showed the credential](secrets/ebcdic-answer-shows-credential.md) | fixed |
 | [After the upgrade, a placeholder that was replaced long ago withheld answers](secrets/former-placeholder-withholds-answers.md) | fixed |
@@ -836,6 +895,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A key in the upstream's path was shown once it had been rotated](secrets/former-url-key-not-masked.md) | fixed |
 | [Going back to an upstream lost its credential file and its jobs](secrets/going-back-loses-credential-file.md) | fixed |
 | [The proxy overwrote data that looked like an OAuth token](secrets/guessed-mask-corrupts-record.md) | fixed |
+| [A key that is a plain digest is refused as a secret, for good](secrets/hashed-key-is-taken-for-secret.md) | fixed |
 | [The key of one service's edge was given another service's secrets](secrets/isolated-edge-key-gets-other-secrets.md) | fixed |
 | [The query of a job's URL reached the export and the archive](secrets/job-query-in-export.md) | fixed |
 | [A JWT that is data was overwritten where a read ended](secrets/jwt-data-masked-at-a-read.md) | fixed |
@@ -852,6 +912,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A stream that was opened in observe mode showed the service's first secret](secrets/open-stream-shows-first-secret.md) | fixed |
 | [An operator's key sent the upstream's credential to another host](secrets/operator-takes-credential.md) | fixed |
 | [An operator's key sent one service's credential to another service's host](secrets/operator-takes-other-services-credential.md) | fixed |
+| [In observe mode, a service without a secret loses its answers while most sinks are away](secrets/outage-withholds-unfenced-answers.md) | fixed |
 | [A key in the upstream's path was shown to agents](secrets/path-key-not-masked.md) | fixed |
 | [The private part of a reference got into the ledger](secrets/private-reference-in-row.md) | fixed |
 | [An agent could push a valid OAuth token out of the mask](secrets/provoked-401s-unmask-a-token.md) | fixed |
@@ -859,9 +920,14 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [`public = TEXT` did not free a former short password](secrets/public-line-does-not-free-basic-password.md) | fixed |
 | [An identity's token in a reason was stored whole](secrets/reason-shows-identity-token.md) | fixed |
 | [A 307's location was written to the archive](secrets/redirect-query-in-archive.md) | fixed |
+| [A removed service that used OAuth has another service's answers withheld for good](secrets/removed-oauth-service-withholds-answers.md) | fixed |
+| [While a proxy replaces an expired OAuth token, agents can read another service's token](secrets/renewal-uncovers-siblings-token.md) | fixed |
 | [The resolver did not get the user of the upstream's URL](secrets/resolver-lacks-url-credential.md) | fixed |
 | [A node could not start without a credential file that was replaced](secrets/restart-needs-replaced-credential-file.md) | fixed |
 | [A secret that was changed to another tenant's ended permits](secrets/rotated-secret-asks-wrong-tenant.md) | fixed |
+| [After a 401, a service that shares an OAuth client goes on sending the rejected token](secrets/shared-client-sends-rejected-token-again.md) | fixed |
+| [Large answers cost thirty times the processor time where two services share an OAuth client](secrets/shared-client-slows-large-answers.md) | fixed |
+| [An agent reads an exact copy of the token of a service that shares its OAuth client](secrets/shared-clients-longer-token-shows.md) | fixed |
 | [Another service's OAuth token, which release 0.6.0 masked, showed](secrets/siblings-token-shows-after-upgrade.md) | fixed |
 | [An upload that outlasted an OAuth token got 401 on every try](secrets/slow-upload-gets-expired-token.md) | fixed |
 | [An edge that had stalled showed a new secret](secrets/stalled-edge-shows-new-secret.md) | fixed |
@@ -877,15 +943,14 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [An activity waits for a service that it never calls](temporal/activity-waits-for-unrelated-service.md) | open |
 | [A child that started without a carrier fails although it was rebound](temporal/child-of-full-root-is-lost-despite-rebind.md) | open |
-| [Mended code cannot replay a revoked Go parent that has panicked](temporal/mended-panic-cannot-replay.md) | open |
 | [An activity that a worker of 0.5.0 began does not move with its workflow](temporal/old-workers-activity-stays-behind.md) | open |
 | [A revoked parent's timeout ends its rebound child](temporal/parents-timeout-ends-rebound-child.md) | open |
 | [A workflow that completed under a suspension never started its detached child](temporal/suspension-loses-detached-child.md) | fixed in part |
-| [A suspension that voided an effect spent the activity's attempt](temporal/suspension-spends-activitys-attempt.md) | fixed in part |
 | [A child's start waited up to 512 s after a resume](temporal/temporal-child-waits-after-resume.md) | fixed in part |
+| [An activity waits for a service that it never calls](temporal/activity-waits-for-unrelated-service.md) | fixed |
 | [A revoked workflow's cleanup cancelled its rebound child by id](temporal/cleanup-cancels-rebound-child.md) | fixed |
+| [Mended code cannot replay a revoked Go parent that has panicked](temporal/mended-panic-cannot-replay.md) | fixed |
 | [A waiting workflow could not be replayed after an old worker's task](temporal/old-worker-breaks-waiting-workflows-replay.md) | fixed |
 | [A panic under FailWorkflow ended a rebound child](temporal/panic-ends-rebound-child.md) | fixed |
 | [A rebound TypeScript activity was retried without end](temporal/rebound-activity-is-retried-for-ever.md) | fixed |
@@ -893,6 +958,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A signal handler's failure ended a rebound child](temporal/signal-handler-ends-rebound-child.md) | fixed |
 | [A service's suspension filled a workflow's root with probes](temporal/suspended-service-fills-workflows-root.md) | fixed |
 | [A service's suspension filled a waiting workflow's history](temporal/suspended-service-terminates-wide-workflow.md) | fixed |
+| [A suspension that voided an effect spent the activity's attempt](temporal/suspension-spends-activitys-attempt.md) | fixed |
 | [A short suspension had Temporal terminate a workflow with large arguments](temporal/suspension-terminates-workflow-with-large-arguments.md) | fixed |
 | [After a suspension, activities started again with other arguments](temporal/temporal-arguments-change-under-suspension.md) | fixed |
 | [A closing workflow lost signals while the authority was out of reach](temporal/temporal-closing-run-drops-signals.md) | fixed |
@@ -919,6 +985,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A TypeScript worker never ran the activities of a later plugin](temporal/temporal-ts-plugin-activities-never-run.md) | fixed |
 | [A watch panicked a Go workflow whose worker wraps activities' futures](temporal/temporal-wrapped-future-panics-watch.md) | fixed |
 | [temporalguard did not build after `go get`](temporal/temporalguard-from-go-get-does-not-build.md) | fixed |
+| [A TypeScript activity with an output type never went on after a resume](temporal/typed-activity-never-resumes.md) | fixed |
 
 ## tests
 

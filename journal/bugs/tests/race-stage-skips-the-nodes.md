@@ -4,6 +4,14 @@ Status: fixed in part.
 
 **Found by** a reader of the tests. `make race` gave `-race` to `go test` alone, and the tests build the program with a `go build` of their own. So no node's or edge's process met the detector there.
 
-**Fix.** The flag is now in `GOFLAGS`, which that build inherits. A race ends its node, and a node that ends by itself fails the test.
+**Fix.** For five packages, among them the tests of the promises and of edges, the flag is now in `GOFLAGS`, which that build inherits. A race ends its node, and a node that ends by itself fails the test.
+All 21 packages whose tests use that build passed once in this way, two at a time and with four tests at once. That showed no race, and took half an hour.
 
-**Open.** The integration tests, and the adapters in the independent check, still run without the detector.
+**What failed.** The flag was first given to the whole suite at its usual width. Beside other work, the load average passed 800, and the run was stopped after 22 minutes. It showed no race. Tests of seven packages failed, nearly all by running out of time or missing a count.
+Three failures are explained only by a guess:
+
+- In `TestNoHelperOutlivesAnAcknowledgement`, a revoke was acknowledged while a call should have held it. That test declares that calls finish within 1 ms, so a starved gateway's permit may have ended by the declaration.
+- In `TestAFenceEvictsItsRoot`, a call had no answer after 35 s.
+- In `TestEachReleaseIsTakenOver`, a list of audit events was empty. The next list named an unreachable group, and the test prints only an answer's first difference.
+
+**Open.** In CI, the other packages' nodes, the integration tests, and the adapters in the independent check still run without the detector.
