@@ -8,4 +8,6 @@ Status: open.
 
 The resumption makes 40 requests with the SDKs of 0.6.0, and 80 with those of 362edbf0.
 
+**Why it stays.** A key comes from a place, so only a request to each place tells whether it holds an equal write. A fix needs a stored record of the earlier attempt's requests, which has not been tried. Undoing the search would bring back [a silent double write](edit-that-drops-a-write-doubles-the-next.md).
+
 **Test.** [The case](../../../test/cases/adapters/edited-nodes-writes-take-quadratic-time.py).

@@ -8,4 +8,6 @@ Status: open.
 
 The SDKs of 0.6.0 and of 362edbf0 order each item once.
 
+**Why no rule serves.** When the delegate `b` arrives first and only `a` has a slot, either `a` was renamed, or `b` is its sibling and `a` comes next. The calls and the checkpoints are equal up to that moment, and the graph must begin or resume at once. The guide of 0.6.0 already tells users to give delegates names so that a resumption may reorder them. Giving `b` the slot, as 0.6.0 did, would hand it the state and the approval of `a`, drop its own writes, and repeat those of `a`. That is the worse bug, so the change was not undone.
+
 **Test.** [The case](../../../test/cases/adapters/renamed-delegate-restarts-subgraph.py).

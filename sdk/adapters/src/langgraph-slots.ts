@@ -19,10 +19,14 @@ export interface Slot {
   input?: unknown;
   /** Whether it may have used keys or names that a new beginning would not get again. */
   hasActed: boolean;
+  /** The id of the checkpoint with which it was loaded. Later ones sort higher. */
+  checkpoint?: string;
 }
 
 export class Slots {
   readonly #slots = new Map<number, Slot>();
+  /** By owner, the slot that it last took in this invocation. */
+  readonly #taken = new Map<string, Slot>();
 
   /** Reads the stored slots, up to the number `through` and then until more than `gap` are empty. */
   async load(read: (number: number) => Promise<Checkpoint | undefined>, through: number, gap: number): Promise<void> {
@@ -30,7 +34,8 @@ export class Slots {
       const saved = this.#slots.has(number) ? undefined : await read(number);
       if (saved && !this.#slots.has(number)) {
         const [owner, first = number] = marksOf(saved, "graph")[0] ?? [];
-        this.#slots.set(number, { number, owner, first: Number(first), state: "stored", hasActed: true });
+        const checkpoint = saved.id;
+        this.#slots.set(number, { number, owner, first: Number(first), state: "stored", hasActed: true, checkpoint });
       }
       if (this.#slots.has(number)) last = Math.max(last, number + 1 + gap);
     }
@@ -38,7 +43,10 @@ export class Slots {
 
   /** Returns the owner's latest slot. Those without an owner go by the order of arrival. */
   find(owner: string, arrival: number): Slot | undefined {
-    return this.#latest((slot) => slot.owner === owner) ?? this.#adopt(owner, arrival);
+    // An edit makes an earlier slot the latest.
+    const own = [...this.#slots.values()].filter((slot) => slot.owner === owner);
+    own.sort(({ checkpoint: one = "" }, { checkpoint: other = "" }) => (one < other ? 1 : -1));
+    return this.#taken.get(owner) ?? own[0] ?? this.#adopt(owner, arrival);
   }
 
   /** Returns the slot in which the owner goes on, or else a new one, whose number is at least `lowest`. */
@@ -52,6 +60,7 @@ export class Slots {
       slot = { number, owner, first: last?.first ?? number, state: "running", hasActed: false };
       this.#slots.set(number, slot);
     }
+    this.#taken.set(owner, slot);
     return { slot: Object.assign(slot, { state: "running", input }), isRetried };
   }
 

@@ -71,7 +71,7 @@ export class Task {
     earlier?: Task,
   ) {
     this.subgraphs = earlier?.subgraphs ?? { slots: new Slots(), firstSlots: new Slots(), arrivals: 0 };
-    this.hasSteps = graph.isSaved;
+    this.hasSteps = graph.isSaved && !graph.isOldTask(namespace);
   }
 
   /** Returns the same step each time during this attempt. */
@@ -86,9 +86,9 @@ export class Task {
     const step = owner.uncheckedStep(...this.names, ...ids);
     step.isEdited ||= this.isEdited;
     step.scope = ids;
-    // In a new beginning a node has its carriers and its own keys again, but a model makes other tool calls.
+    // In a new beginning a node has its carriers again, but a model makes other tool calls.
     const isNode = ids.length === 0 || ids[0] === "rootfence";
-    step.places.onUse = (what) => (what === "key" || !isNode) && this.graph.noteAction();
+    step.places.onUse = (what) => (what === "write" || !isNode) && this.graph.noteAction();
     return step;
   }
 
@@ -244,6 +244,10 @@ export class Graph {
     return isRetried;
   }
 
+  isOldTask(namespace: string): boolean {
+    return this.#oldTasks.has(namespace.split(":").at(-1) ?? "");
+  }
+
   noteAction(): void {
     if (this.#slot) this.#slot.hasActed = true;
     this.#parent?.noteAction();
@@ -309,7 +313,6 @@ export class Graph {
     const config = getConfig();
     const task = taskOf(config);
     if (task?.graph !== this || !task.hasSteps) return this.#caller;
-    if (this.#oldTasks.has(task.namespace.split(":").at(-1) ?? "")) return this.#caller;
     const call = config.metadata?.lc_tool_call_id;
     // A conditional edge runs in its node's task, and must not get the keys of that node's wrapper.
     const step =

@@ -37,8 +37,8 @@ export class Order {
 export class Places {
   readonly step: string;
   readonly shared: Order | undefined;
-  /** It is told of each derived key, and of each other write, carrier or loan of a token, here or below. */
-  onUse: ((what: "key" | "other") => void) | undefined;
+  /** It is told of each write and carrier, here or below. The loan of a token counts as a write. */
+  onUse: ((what: "write" | "carrier") => void) | undefined;
   readonly #order: Order;
   readonly #counts = new Map<string, number>();
 
@@ -65,7 +65,7 @@ export class Places {
   }
 
   #nameAt(name: string, place: string | number): string {
-    this.onUse?.("other");
+    this.onUse?.("carrier");
     return `${name.replace(/[^ -~]/g, "?").slice(0, 100)} ${digest(this.#order.id, name, place).slice(0, 12)}`;
   }
 
@@ -82,7 +82,7 @@ export class Places {
   take({ service, target, content }: Write): Promise<number> {
     const { unsettled, numbers, numbered } = this.#order;
     const what = `key ${service}`;
-    this.onUse?.("key");
+    this.onUse?.("write");
     const taken = numbered.then(async () => {
       const read = unsettled.some((kept) => kept.target === target) ? await content : undefined;
       const kept = unsettled.find((kept) => kept.target === target && kept.content === read);

@@ -66,7 +66,7 @@ export class Work {
         return proxies.send(token, url, { ...init, method, headers, body, redirect, signal: init.signal });
       }, init.signal ?? undefined);
     };
-    if (!isReadMethod(method)) this.places.onUse?.("other");
+    if (!isReadMethod(method)) this.places.onUse?.("write");
     const key = init.key ?? undefined;
     if (key !== undefined || hasKey(headers) || isReadMethod(method)) return send(key);
     const content = read.then((body) => contentOf(body ? new Uint8Array(body) : "", headers.get("Content-Type")));
@@ -85,7 +85,7 @@ export class Work {
         (token) => this.#branch.tree.client.commit(service, { token, key, payload }),
         signal ?? undefined,
       );
-    this.places.onUse?.("other");
+    this.places.onUse?.("write");
     if (key !== undefined && key !== null) return send(key);
     const content = Promise.resolve(contentOf(payloadOf({ payload })));
     return (await this.#keyed({ service, target: service, content }, send, verdictOfReceipt)).answer;
@@ -93,7 +93,7 @@ export class Work {
 
   /** Lends the token to any other call, such as a guard's. The call is repeated while it throws SUSPENDED. */
   use<T>(call: (token: string) => Promise<T>, signal?: AbortSignal | null): Promise<T> {
-    this.places.onUse?.("other");
+    this.places.onUse?.("write");
     return this.#branch.use(call, signal ?? undefined, { lent: true });
   }
 
@@ -243,10 +243,14 @@ export class Work {
     const { tree, path } = this.#branch;
     const ready = Promise.all([this.places.take(write), write.content]);
     ready.catch(() => {}); // The caller hears of an unreadable body in its turn.
+    let hasMoved = false;
     const attempt = async () => {
       const [number, content] = await ready;
       if (this.#divergence) throw this.#divergence;
-      const sendAt = (number: number) => send(this.places.key(path, number));
+      const sendAt = (place: number) => {
+        hasMoved = place !== number;
+        return send(this.places.key(path, place));
+      };
       const giveBack = () => this.places.giveBack(write.target, content, number);
       try {
         const answer = await (this.isEdited
@@ -266,8 +270,9 @@ export class Work {
       }
     };
     // A model that is asked anew may move a write, which must not be out before that refusal comes.
-    if (!tree.isRetry || !this.places.shared) return attempt();
-    return this.places.inTurn(write.service, attempt, ({ answer }) => verdictOf(answer) === "new");
+    // An edit may move one to a free place, which the writes before it must fill first.
+    if (!this.isEdited && !(tree.isRetry && this.places.shared)) return attempt();
+    return this.places.inTurn(write.service, attempt, ({ answer }) => !hasMoved && verdictOf(answer) === "new");
   }
 }
 

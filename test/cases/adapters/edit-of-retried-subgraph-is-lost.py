@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A subgraph fails once before any write, is retried, and waits. A person corrects its state, and resumes the thread.
 
 The control has no failure.

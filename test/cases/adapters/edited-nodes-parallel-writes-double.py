@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node orders two items side by side, and waits. An edit of the state puts a third item before them.
 
 The control orders one after the other.

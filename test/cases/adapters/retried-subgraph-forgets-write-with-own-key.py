@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A subgraph makes an order's number, orders with that as its key, and then fails once. Its node is retried.
 
 The control lets the SDK derive the key.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A new thread gets its messages from an edit of the state. Its wrapped ToolNode orders, fails once, and is retried.
 
 The control gives the messages as the thread's input.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A thread waits before its tools outside any run, and a run resumes it. A tool's delegate is stopped, and its node retried.
 
 The control begins the thread inside the run.

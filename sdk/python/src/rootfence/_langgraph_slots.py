@@ -30,6 +30,8 @@ class Slot:
     has_acted: bool
     """Whether it may have used keys or names that a new beginning would not get again."""
     input: object = None
+    recency: tuple[int, str] = (0, "")
+    """When this invocation last took it, or else its checkpoint's id. An edit makes an earlier slot the latest."""
 
     def must_resume(self, input: object) -> bool:
         """LangGraph begins a retry's subgraph anew, which is safe only if that can repeat nothing."""
@@ -43,6 +45,7 @@ class Slot:
 class Slots:
     def __init__(self) -> None:
         self._slots: dict[int, Slot] = {}
+        self._takes = 0
         self._lock = threading.RLock()
 
     def unread(self, through: int, gap: int) -> Iterator[int]:
@@ -58,13 +61,15 @@ class Slots:
     def load(self, number: int, saved: Checkpoint) -> None:
         owner, first = mark_of(saved) or (None, number)
         with self._lock:
-            self._slots.setdefault(number, Slot(number, owner, first, "stored", has_acted=True))
+            self._slots.setdefault(
+                number, Slot(number, owner, first, "stored", has_acted=True, recency=(0, saved["id"]))
+            )
 
     def find(self, owner: str, arrival: int) -> Slot | None:
         """Return the owner's latest slot. Those without an owner go by the order of arrival."""
         with self._lock:
-            own = [number for number, slot in self._slots.items() if slot.owner == owner]
-            return self._slots[max(own)] if own else self._adopt(owner, arrival)
+            own = [slot for slot in self._slots.values() if slot.owner == owner]
+            return max(own, key=lambda slot: slot.recency) if own else self._adopt(owner, arrival)
 
     def take(self, owner: str, arrival: int, lowest: int, input: object) -> tuple[Slot, bool]:
         """Return the slot in which the owner goes on, or a new one from `lowest` up, and whether a retry resumes it."""
@@ -78,7 +83,8 @@ class Slots:
                     number += 1
                 slot = Slot(number, owner, last.first if last else number, "running", has_acted=False)
                 self._slots[number] = slot
-            slot.state, slot.input = "running", input
+            self._takes += 1
+            slot.state, slot.input, slot.recency = "running", input, (self._takes, "")
             return slot, is_retried
 
     def _adopt(self, owner: str, arrival: int) -> Slot | None:

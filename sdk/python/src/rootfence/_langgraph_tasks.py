@@ -53,7 +53,7 @@ class Task:
         self.calls: list[str] = []
         """The ids of the calls that its ToolNodes were given."""
         self.place = [str(graph.thread), *names]
-        self.has_steps = graph.is_saved
+        self.has_steps = graph.is_saved and namespace.rpartition(":")[2] not in graph.old_tasks
         """Whether `current` gives it a step of its own, and one for each of its tool calls."""
         self.namespace = namespace
         self.slots: Slots = earlier.slots if earlier else Slots()
@@ -72,12 +72,12 @@ class Task:
         step = owner.step(*self.place, *ids)
         step.is_edited |= self.is_edited
         step.scope = ids
-        # In a new beginning a node has its carriers and its own keys again, but a model makes other tool calls.
+        # In a new beginning a node has its carriers again, but a model makes other tool calls.
         is_node = not ids or ids[0] == "rootfence"
         slots = self.graph.slots
 
         def on_use(what: str) -> None:
-            for slot in slots if what == "key" or not is_node else ():
+            for slot in slots if what == "write" or not is_node else ():
                 slot.has_acted = True
 
         step.places.on_use = on_use
@@ -328,8 +328,6 @@ def _task_of(config: RunnableConfig | None) -> Task | None:
 def _locate(work: Work) -> Work:
     task = _task_of(var_child_runnable_config.get())
     if not task or not task.has_steps or task.graph.caller is not work:
-        return work
-    if task.namespace.rpartition(":")[2] in task.graph.old_tasks:
         return work
     callers_task, call = _tool_call.get()
     if callers_task is not task or call is None:

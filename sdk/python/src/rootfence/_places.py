@@ -43,8 +43,8 @@ class Places:
     def __init__(self, step: str = "", shared: Order | None = None) -> None:
         self.step = step
         self.shared = shared
-        self.on_use: Callable[[Literal["key", "other"]], None] = lambda _: None
-        """It is told of each derived key, and of each other write, carrier or loan of a token, here or below."""
+        self.on_use: Callable[[Literal["write", "carrier"]], None] = lambda _: None
+        """It is told of each write and carrier, here or below. The loan of a token counts as a write."""
         self._order = shared or Order(step)
         self._counts: Counter[str] = Counter()
 
@@ -57,7 +57,7 @@ class Places:
         return self.count(f"name {name}")
 
     def name(self, name: str, which: str | int | None) -> str:
-        self.on_use("other")
+        self.on_use("carrier")
         what = f"name {name}"
         place = self.ordinal(name) if which is None else which
         if self.shared:
@@ -67,7 +67,7 @@ class Places:
 
     def take(self, service: str, request: str) -> int:
         """Return the number of a write."""
-        self.on_use("key")
+        self.on_use("write")
         what = f"key {service}"
         with self._order.lock:
             if not (kept := self._order.unsettled.get(request)):
@@ -83,6 +83,10 @@ class Places:
         with self._order.lock:
             earlier, self._order.answered = self._order.answered, answered
         return earlier
+
+    @property
+    def caught_up(self) -> set[str]:
+        return self._order.caught_up
 
     def search(self, service: str, request: str, own: int, send: Callable[[int], T]) -> T:
         """An edit may have moved a write. It tries its own place and then each other, for its equal or a free one."""

@@ -72,7 +72,7 @@ class Work:
 
     def use(self, call: Callable[[str], T]) -> T:
         """Lend the token to any other call, such as a guard's. The call is repeated while it raises SUSPENDED."""
-        self.places.on_use("other")
+        self.places.on_use("write")
         return self.branch.use(call, lent=True)
 
     def delegate(
@@ -159,7 +159,7 @@ class Work:
             return self._proxies[service].send(token, method, path, body, headers | keyed, timeout)
 
         if not is_read_method(method):
-            self.places.on_use("other")
+            self.places.on_use("write")
         key = options.get("key")
         if key is not None or headers.keys() & KEY_HEADERS or is_read_method(method):
             return nullcontext(lambda: self.branch.use(lambda token: send(token, key)))
@@ -169,7 +169,7 @@ class Work:
         def send(token: str, key: str) -> Receipt:
             return self.branch.tree.client.commit(token, service, key, payload)
 
-        self.places.on_use("other")
+        self.places.on_use("write")
         if key is not None:
             return nullcontext(lambda: self.branch.use(lambda token: send(token, key)))
         return self._keyed(service, digest(service, to_bytes(payload).hex()), send, _verdict_of_receipt)
@@ -184,22 +184,25 @@ class Work:
         number = self.places.take(service, request)
         settled, answered = False, threading.Event()
         earlier = self.places.take_turn(answered)
+        tried: list[int] = []
 
         def send_at(number: int) -> T:
+            tried.append(number)
             return self.branch.use(lambda token: send(token, self.places.key(self.branch.path, number)))
 
         def call() -> T:
             nonlocal settled
             # A model that is asked anew may move a write, which must not be out before an earlier one's KEY_REUSED.
-            order = self.places.shared if self.branch.tree.is_retry else None
-            if order and earlier:
+            # An edit may move one to a free place, which the writes before it must fill first.
+            in_turn = self.is_edited or (self.branch.tree.is_retry and self.places.shared)
+            if in_turn and earlier:
                 earlier.wait()
-            if order and service in order.caught_up:
+            if in_turn and service in self.places.caught_up:
                 answered.set()
             answer = self.places.search(service, request, number, send_at) if self.is_edited else send_at(number)
             settled = verdict_of(answer) != "unsettled"
-            if order and verdict_of(answer) == "new":
-                order.caught_up.add(service)
+            if in_turn and tried == [number] and verdict_of(answer) == "new":
+                self.places.caught_up.add(service)
             return answer
 
         try:
