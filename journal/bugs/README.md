@@ -9,18 +9,14 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [A Celery chord is refused](adapters/chord-is-refused.md) | open |
-| [A person's edit of a retried subgraph is ignored, and the uncorrected write is made](adapters/edit-of-retried-subgraph-is-lost.md) | open |
-| [An edited node's parallel writes repeat an equal write](adapters/edited-nodes-parallel-writes-double.md) | open |
 | [An edited node's changed writes need a quadratic number of requests](adapters/edited-nodes-writes-take-quadratic-time.md) | open |
 | [A job's retry doubles a write when its agent's parallel calls come in another order](adapters/parallel-tools-double-write-in-retry.md) | open |
 | [A resumed subgraph repeats its finished writes if its delegate has another name](adapters/renamed-delegate-restarts-subgraph.md) | open |
 | [A failed write gets a new key if its delegate is tried again](adapters/retried-delegate-doubles-write.md) | open |
 | [A retry policy on an entrypoint repeats the writes of its finished tasks](adapters/retried-entrypoint-doubles-write.md) | open |
-| [A retried subgraph repeats a write that has a key of its own](adapters/retried-subgraph-forgets-write-with-own-key.md) | open |
-| [A wrapped ToolNode's retry repeats its write in a thread that began with an edit](adapters/seeded-thread-doubles-tools-write.md) | open |
-| [A stopped delegate acts under a new carrier in a thread that began outside a run](adapters/thread-begun-outside-run-escapes-stop.md) | open |
 | [A stopped agent with a checkpointer of its own got a new carrier in a retry](adapters/agent-with-memory-escapes-stop.md) | fixed in part |
 | [Jobs that BullMQ dropped as duplicates filled their root](adapters/dropped-duplicates-fill-root.md) | fixed in part |
+| [A person's edit of a retried subgraph is ignored, and the uncorrected write is made](adapters/edit-of-retried-subgraph-is-lost.md) | fixed in part |
 | [After an edit of the state, a node's corrected job got KEY_REUSED](adapters/edited-nodes-job-cannot-write.md) | fixed in part |
 | [A BullMQ job that is retried with `resetAttemptsStarted` doubles its agent's write](adapters/reset-job-doubles-agents-write.md) | fixed in part |
 | [A retried job repeated the effects of its agent or graph](adapters/retried-job-repeats-agent.md) | fixed in part |
@@ -48,6 +44,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A revoked root's queued BullMQ job runs under the token of a dropped duplicate](adapters/duplicates-update-moves-job-to-other-root.md) | fixed |
 | [In Python, an edit after an approval revives a stopped agent and repeats the node's writes](adapters/edit-after-approval-revives-stopped-agent.md) | fixed |
 | [An edit that takes one write away makes the next one again](adapters/edit-that-drops-a-write-doubles-the-next.md) | fixed |
+| [An edited node's parallel writes repeat an equal write](adapters/edited-nodes-parallel-writes-double.md) | fixed |
 | [An edit of a thread's state repeated the waiting node's writes](adapters/edited-state-doubles-write.md) | fixed |
 | [A write whose 303 led to a 404 got a new key](adapters/failed-read-after-303-doubles-write.md) | fixed |
 | [A failed upload gave its key to another upload](adapters/failed-upload-gives-key-to-next.md) | fixed |
@@ -86,6 +83,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A retried run finished the carrier of its queued job](adapters/retried-debounce-finishes-queued-job.md) | fixed |
 | [A retried node's subgraph returned the answer that the node had refused](adapters/retried-node-gets-subgraphs-old-answer.md) | fixed |
 | [A subgraph's retry repeated the writes of its finished nodes](adapters/retried-subgraph-doubles-write.md) | fixed |
+| [A retried subgraph repeats a write that has a key of its own](adapters/retried-subgraph-forgets-write-with-own-key.md) | fixed |
 | [A retried tool met its own sub-agent sealed](adapters/retried-tool-meets-sealed-sub-agent.md) | fixed |
 | [LangGraph's retry policy started a stopped agent under a new carrier](adapters/retry-policy-revives-stopped-agent.md) | fixed |
 | [An agent that other middleware sent back to its model was already finished](adapters/reviewed-agent-is-finished-too-soon.md) | fixed |
@@ -96,6 +94,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The SDKs said that an overruled suspension went on](adapters/sdk-says-ended-suspension-goes-on.md) | fixed |
 | [Two resumptions in one turn of the model gave their guardrails the same keys](adapters/second-approval-reuses-guardrails-key.md) | fixed |
 | [A second Celery application makes a plain task look fenced, and its chain is lost](adapters/second-celery-app-breaks-chain.md) | fixed |
+| [A wrapped ToolNode's retry repeats its write in a thread that began with an edit](adapters/seeded-thread-doubles-tools-write.md) | fixed |
 | [A job's OpenAI agent with a session repeated its write in a retry](adapters/session-doubles-retried-agents-write.md) | fixed |
 | [A signal did not end an agent's wait for a suspension at its start](adapters/signal-does-not-end-suspended-wait.md) | fixed |
 | [A slow listener of an OpenAI agent's end got REVOKED under a live root](adapters/slow-listener-meets-sealed-agent.md) | fixed |
@@ -110,6 +109,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [After a suspension, a job's parallel writes went one at a time and timed out](adapters/suspension-makes-parallel-writes-time-out.md) | fixed |
 | [A suspension made a Celery task lose what it had taken from its arguments](adapters/suspension-resends-changed-arguments.md) | fixed |
 | [A node's third attempt starts its failed agent anew](adapters/third-attempt-forgets-failed-subgraph.md) | fixed |
+| [A stopped delegate acts under a new carrier in a thread that began outside a run](adapters/thread-begun-outside-run-escapes-stop.md) | fixed |
 | [In the thread 0, a retried node's subgraph repeated its write](adapters/thread-zero-doubles-subgraphs-write.md) | fixed |
 | [A Python write that asyncio had timed out got a new key](adapters/timed-out-async-write-doubles.md) | fixed |
 | [A graph with a ToolNode skipped a write after each resumption](adapters/toolnode-resume-skips-write.md) | fixed |
