@@ -86,3 +86,18 @@ Testers of release 0.7.0 read these in the code, or saw them once, and made no s
 - An OpenAI job with a session that fails after its agent's turn was saved has a longer `history` in the retry, and so new keys.
 - The TypeScript guard sees no `Retry-After` in a `Headers` of another class, such as node-fetch's.
 - With two Celery applications, a chain of only plain tasks should get a carrier that nobody finishes.
+
+## The latest fixes
+
+These come from reading, unless they say otherwise.
+
+- An API key that is cut to 64 characters, or a token whose `~` is escaped twice, may pass the screen of keys and names. A void scope and a job's path are not screened.
+- A keyed stream that sends headers and no body may outlast its agent. An OAuth token that lives for a second may expire before its first use.
+- `errDenied` advises `--job-never`, which may not apply after a 202.
+- `permit amend --from` may take a dated title above the header for a row.
+- A killed `edge remove` left the edge in cluster.json three times, and its repeat found no such edge.
+- `checkOwner` in the MCP gateway may let a stopped carrier read or cancel a rebound sibling's task. A sibling's lasting helper may keep a stopped carrier's thread alive for good.
+- A stop that is completed over an hour after its partial stop may fall into another incident. After a restore, a partial stop's bundle lacked the untraced descendant.
+- With the store down, the stop of a carrier that once had a forced and archived root got `OUTCOME_UNKNOWN`, where 0.6.0 said `FORCED`.
+- Midway through an upgrade, the check for room on a spare may count no reserve. A voter whose syncs take over 1.5 s may stop an election.
+- At its bound on failed reads, the MCP gateway could refuse only the reads that need a new spare, and keep its process.

@@ -876,6 +876,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [After `service end-secrets`, an agent can read another service's valid OAuth token](secrets/end-secrets-uncovers-siblings-token.md) | open |
 | [Reasons that an earlier release stored still showed their secrets](secrets/old-reasons-show-secrets.md) | fixed in part |
 | [A resolver's question and a gateway's handshake skipped the record of secrets](secrets/resolver-and-handshake-skip-the-record.md) | fixed in part |
 | [With two services before one API, an agent read the other's OAuth token](secrets/sibling-service-shows-oauth-token.md) | fixed in part |
@@ -991,6 +992,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [Some fixes of 0.7.0 left weaker tests](tests/fixes-left-weaker-tests.md) | open |
 | [The hostile table failed on a crowded machine](tests/hostile-table-on-a-crowded-machine.md) | fixed in part |
 | [The race stage did not check real nodes and edges](tests/race-stage-skips-the-nodes.md) | fixed in part |
 | [Two tests were eased after a failure](tests/tests-that-were-eased.md) | fixed in part |
