@@ -10,6 +10,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"sync"
@@ -37,7 +39,17 @@ func TestCallers(t *testing.T) {
 	forEach(t, cluster, "bad messages are refused", []setup{httpStateless}, badMessages)
 }
 
+// enlargeList gives the second page of tools 1 MiB. Few tests do, since the race detector makes that slow to read.
+func (r *rig) enlargeList(t *testing.T) {
+	must.Do(t, os.WriteFile(filepath.Join(r.server.dir, "large-page"), nil, 0o600))
+	r.restart(t)
+	if page := r.agent(t, stateless).ask("tools/list", `{"cursor":"second"}`); len(page.String()) < 1<<20 {
+		t.Fatalf("the second page is %s", page)
+	}
+}
+
 func noToken(t *testing.T, r *rig) {
+	r.enlargeList(t)
 	before := len(r.received(""))
 	for _, version := range []string{sessions, stateless} {
 		a := r.agent(t, version)
@@ -79,6 +91,7 @@ func heapInUse() int64 {
 // slowReaders each send 500 kB with no token, ask for a page of 1 MiB, and read one byte of it.
 func slowReaders(t *testing.T, r *rig) {
 	const callers = 300
+	r.enlargeList(t)
 	body := `{"jsonrpc":"2.0","id":1,"method":"tools/list","params":{"cursor":"second","pad":"` +
 		strings.Repeat("x", 500_000) + `"}}`
 	front := httptest.NewUnstartedServer(r.gateway)

@@ -172,8 +172,11 @@ func (s *scripted) respond(request mcpwire.Object, say func([]byte)) mcpwire.Obj
 	case method == "tools/list" && string(params["cursor"]) == `""` && s.has("third-page"):
 		return raw(`{"tools":[{"name":"last","inputSchema":{}}]}`)
 	case method == "tools/list":
-		return raw(`{"nextCursor":"","tools":[{"name":"long","inputSchema":{},"description":"` +
-			strings.Repeat("x", 1<<20) + `"}]}`)
+		description := "x"
+		if s.has("large-page") {
+			description = strings.Repeat("x", 1<<20)
+		}
+		return raw(`{"nextCursor":"","tools":[{"name":"long","inputSchema":{},"description":"` + description + `"}]}`)
 	case method == "tasks/get" && task != nil:
 		state := mcpwire.AsObject(task)
 		if state.True("once") {

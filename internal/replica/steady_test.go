@@ -117,3 +117,37 @@ func TestAWriterThatWaitsForAProcessorMovesNoLeader(t *testing.T) {
 	}
 	w.heal(A, B, C)
 }
+
+// slowMarks lets the world go on within a sync, as it does while a real disk blocks.
+type slowMarks struct {
+	replica.Marks
+	n *node
+}
+
+func (m slowMarks) Synced(batch uint64, summary []byte) error {
+	if meanwhile := m.n.duringSync; meanwhile != nil {
+		m.n.duringSync, m.n.stalled = nil, true
+		meanwhile()
+		m.n.stalled = false
+	}
+	return m.Marks.Synced(batch, summary)
+}
+
+func TestALeaderWhoseSyncBlocksHandsOverWithinASecond(t *testing.T) {
+	w := newWorld(t, 1, 3, A, B, C)
+	w.crash(A)
+	w.node(A).lacksCores = true
+	w.start(A)
+	w.run(10*time.Second, A, B, C)
+	if !w.leads(A) {
+		t.Fatal("A does not lead")
+	}
+	var took time.Duration
+	w.node(A).duringSync = func() { took = w.await("another leader", func() bool { return w.leads(B) || w.leads(C) }) }
+	w.submit(A)
+	w.run(time.Second, A, B, C)
+	if took == 0 || took > time.Second {
+		t.Errorf("it took %v", took)
+	}
+	w.heal(A, B, C)
+}

@@ -1,10 +1,11 @@
 # mark: fixed
 """sink-2 is down while the others confirm an effect. They lose power as the answer arrives, and both their logs lose the
-batch that they had synced. `last-batch` loses its write unless a sync had ended by then, as strace shows.
+batch that they had synced. `last-batch` loses its write unless a sync had ended after it, as strace shows.
 The group must stop, and not go on without that effect.
 
 --control leaves `last-batch` as it was written."""
 
+import re
 from pathlib import Path
 
 import nodes
@@ -14,12 +15,12 @@ from disks import *
 
 def start_traced(c, name):
     trace = ["strace", "-D", "-qq", "-f", "--seccomp-bpf", "-o", f"{c.dir}/{name}.trace"]
-    trace += ["-P", c.data(name, "last-batch"), "-e", "trace=fsync,fdatasync", "-e", "signal=none"]
+    trace += ["-P", c.data(name, "last-batch"), "-e", "trace=pwrite64,fsync,fdatasync", "-e", "signal=none"]
     nodes.Cluster.start(c, name, prefix=trace)
 
 
-def syncs(c, name):
-    return Path(f"{c.dir}/{name}.trace").read_text().count("= 0")
+def ended_calls(c, name):
+    return re.findall(r"(pwrite64|sync).*\) += \d+$", Path(f"{c.dir}/{name}.trace").read_text(), re.MULTILINE)
 
 
 shutil.which("strace") or give_up("there is no strace")
@@ -37,9 +38,9 @@ with Cluster() as c:
         os.makedirs(f"{c.dir}/earlier-{name}")
         shutil.copy(c.data(name, "last-batch"), f"{c.dir}/earlier-{name}")
         shutil.copytree(c.data(name, "log"), f"{c.dir}/earlier-{name}/log")
-    before = {name: syncs(c, name) for name in two}
+    before = {name: len(ended_calls(c, name)) for name in two}
     receipt = c.receipt(token, "last")
-    synced = [name for name in two if CONTROL or syncs(c, name) > before[name]]
+    synced = [name for name in two if CONTROL or "pwrite64 sync" in " ".join(ended_calls(c, name)[before[name] :])]
     c.kill(*two)
     c.reboot(*c.sinks)
     for name in synced:

@@ -2,21 +2,18 @@
 // requires the simulator's tests to report a broken promise. Run it at the
 // repository's root; arguments choose mutants by name.
 //
-// No file is changed: each mutant is compiled through the go command's -overlay.
+// No file is changed: the mutants are compiled through the go command's -overlay.
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"runtime"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -63,7 +60,20 @@ func run(names []string, update bool) error {
 	if err != nil {
 		return err
 	}
-	if caught, err := (mutant{}).try(suites); err != nil {
+	all, apart, err := together(mutants)
+	if err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp("", "mutants")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	program, err := all.build(dir)
+	if err != nil {
+		return fmt.Errorf("the program with all mutants: %w", err)
+	}
+	if caught, err := (mutant{}).tryIn(program, suites); err != nil {
 		return fmt.Errorf("the unchanged code: %w", err)
 	} else if caught != nil {
 		return fmt.Errorf("the unchanged code fails the simulator's tests, so fix that first: %s", caught)
@@ -75,7 +85,13 @@ func run(names []string, update bool) error {
 	for i, m := range mutants {
 		if len(names) == 0 || slices.Contains(names, m.name) {
 			tries.Go(func() error {
-				errs[i] = m.report(&hints[i])
+				var caught *catch
+				if suites := suitesAfter(hints[i]); slices.Contains(apart, m.name) {
+					caught, errs[i] = m.tryApart(suites)
+				} else {
+					caught, errs[i] = m.tryIn(program, suites)
+				}
+				errs[i] = m.report(caught, errs[i], &hints[i])
 				return nil
 			})
 		}
@@ -88,8 +104,7 @@ func run(names []string, update bool) error {
 }
 
 // report prints the mutant's fate at once, and sets the hint to the test that caught it.
-func (m mutant) report(hint *string) error {
-	caught, err := m.try(suitesAfter(*hint))
+func (m mutant) report(caught *catch, err error, hint *string) error {
 	if err == nil && caught == nil {
 		err = errors.New("it survives; add a script or a check that catches it")
 	}
@@ -103,27 +118,30 @@ func (m mutant) report(hint *string) error {
 	return nil
 }
 
-// try returns how the mutant was caught, or nil if it was not.
-func (m mutant) try(suites [][]string) (*catch, error) {
+// tryApart tries the mutant in a build of its own.
+func (m mutant) tryApart(suites [][]string) (*catch, error) {
+	changed, err := m.sources()
+	if err != nil {
+		return nil, err
+	}
 	dir, err := os.MkdirTemp("", "mutant")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	overlay, err := m.writeOverlay(dir)
+	program, err := changed.build(dir)
 	if err != nil {
 		return nil, err
 	}
-	program := filepath.Join(dir, "sim.test")
-	build := exec.Command("go", "test", "-c", "-o", program,
-		"-overlay", overlay, "-vet=off", "-ldflags=-s", "./test/sim")
-	if output, err := build.CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("it does not compile: %w\n%s", err, output)
-	}
+	return m.tryIn(program, suites)
+}
+
+// tryIn returns how the program's tests caught the mutant, or nil if they did not.
+func (m mutant) tryIn(program string, suites [][]string) (*catch, error) {
 	for _, suite := range suites {
 		// It may have only the cores that other tests leave, so it gets more time than go test gives.
 		tests := exec.Command(program, append([]string{"-test.timeout=1h"}, suite...)...)
-		tests.Dir = "test/sim"
+		tests.Dir, tests.Env = "test/sim", append(os.Environ(), mutantVariable+"="+m.name)
 		output, err := tests.CombinedOutput()
 		if found := violation.FindStringSubmatch(string(output)); found != nil {
 			return &catch{test: found[1], promise: found[2]}, nil
@@ -133,30 +151,4 @@ func (m mutant) try(suites [][]string) (*catch, error) {
 		}
 	}
 	return nil, nil
-}
-
-func (m mutant) writeOverlay(dir string) (path string, err error) {
-	replace := map[string]string{}
-	for i, e := range m.edits {
-		source := e.file
-		if edited, ok := replace[e.file]; ok {
-			source = edited
-		}
-		text, err := os.ReadFile(source)
-		if err != nil {
-			return "", err
-		}
-		if n := strings.Count(string(text), e.old); n != 1 {
-			return "", fmt.Errorf("%s has %q %d times; update the mutant in test/sim/mutants/rules.go",
-				e.file, e.old, n)
-		}
-		replace[e.file] = filepath.Join(dir, fmt.Sprintf("%d.go", i))
-		if err := os.WriteFile(replace[e.file], []byte(strings.Replace(string(text), e.old, e.new, 1)),
-			0o600); err != nil {
-			return "", err
-		}
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replace})
-	path = filepath.Join(dir, "overlay.json")
-	return path, errors.Join(err, os.WriteFile(path, overlay, 0o600))
 }
