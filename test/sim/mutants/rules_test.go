@@ -20,7 +20,8 @@ func TestEveryMutantFindsItsText(t *testing.T) {
 
 func TestOnlyMutantsOfBodiesShareAProgram(t *testing.T) {
 	t.Chdir(t.TempDir())
-	must.Do(t, os.WriteFile("a.go", []byte("package a\nconst k = 1\nfunc f(_ int, n ...int) int { return k }\n"), 0o600))
+	const text = "package a\nconst k = 1\nfunc f(_ int, n ...int) int { return k }\n"
+	must.Do(t, os.WriteFile("a.go", []byte(text), 0o600))
 	all, apart, err := together([]mutant{
 		{"body", []edit{{"a.go", "return k", "return 0"}}},
 		{"constant", []edit{{"a.go", "return k", "return -k"}, {"a.go", "k = 1", "k = 2"}}},

@@ -54,7 +54,7 @@ func together(mutants []mutant) (_ sources, apart []string, _ error) {
 	return all, apart, nil
 }
 
-// turns returns the statement to put first in each function that the mutant changes, or nil if it changes anything else.
+// turns returns the statement to put first in each function that the mutant changes, or nil if it changes more.
 func (m mutant) turns() (map[place]string, error) {
 	changed, err := m.sources()
 	if err != nil {
