@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"os"
 	"slices"
@@ -30,7 +31,9 @@ const (
 type clusterFlags struct {
 	cluster, key string
 	// first names a node to connect through, if the cluster file has it and it answers.
-	first     string
+	first string
+	// security, if set, is for a cluster that is named by its URLs.
+	security  *tls.Config
 	connected *client.Client
 }
 
@@ -60,7 +63,7 @@ func (f *clusterFlags) target() (file string, urls []string, err error) {
 
 func (f *clusterFlags) config() (client.Config, error) {
 	path, urls, err := f.target()
-	settings := client.Config{URLs: urls}
+	settings := client.Config{URLs: urls, TLS: f.security}
 	if path != "" {
 		var file *client.ClusterFile
 		if file, err = client.ReadClusterFile(path); err == nil {

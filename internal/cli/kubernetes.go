@@ -2,8 +2,11 @@ package cli
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -116,9 +119,29 @@ that it has ended. A Pod that is only deleted, or whose machine is silent, is ne
 	cluster := addClusterFlags(command)
 	return inPod(command, func(ctx context.Context, release kube.Release, log *slog.Logger) error {
 		attest := func(ctx context.Context, request *apiv1.AttestExitRequest) (*apiv1.AttestExitResponse, error) {
-			return call(ctx, cluster, (*client.Client).AttestExit, request)
+			// Each call gets a new client, since the attester outlives rotations of the CA.
+			ctx, disconnect := context.WithCancel(ctx)
+			defer disconnect()
+			fresh := *cluster
+			fresh.security = currentTrust()
+			return call(ctx, &fresh, (*client.Client).AttestExit, request)
 		}
 		(&kube.Attester{API: release.API, Attest: attest, Log: log}).Run(ctx)
 		return nil
 	})
+}
+
+// currentTrust adds what SSL_CERT_FILE holds now to the system's CAs, which Go reads only once in a process's life.
+// It returns nil if there is no such file.
+func currentTrust() *tls.Config {
+	authorities, err := os.ReadFile(os.Getenv("SSL_CERT_FILE"))
+	if err != nil {
+		return nil
+	}
+	trusted, err := x509.SystemCertPool()
+	if err != nil {
+		trusted = x509.NewCertPool()
+	}
+	trusted.AppendCertsFromPEM(authorities)
+	return &tls.Config{RootCAs: trusted}
 }

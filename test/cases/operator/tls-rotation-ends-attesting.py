@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """`kubernetes attest` runs as the chart runs it, against a stand-in for the API server. The CA is rotated as
 docs/kubernetes.md says, which restarts only the nodes and the edges. An edge's Pod then dies with a call under way,
 and the call's root is revoked. --control makes the same restarts with no rotation."""
