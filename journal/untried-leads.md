@@ -95,7 +95,6 @@ These come from reading, unless they say otherwise.
 - A keyed stream that sends headers and no body may outlast its agent. An OAuth token that lives for a second may expire before its first use.
 - `errDenied` advises `--job-never`, which may not apply after a 202.
 - `permit amend --from` may take a dated title above the header for a row.
-- A killed `edge remove` left the edge in cluster.json three times, and its repeat found no such edge.
 - `checkOwner` in the MCP gateway may let a stopped carrier read or cancel a rebound sibling's task. A sibling's lasting helper may keep a stopped carrier's thread alive for good.
 - A stop that is completed over an hour after its partial stop may fall into another incident. After a restore, a partial stop's bundle lacked the untraced descendant.
 - With the store down, the stop of a carrier that once had a forced and archived root got `OUTCOME_UNKNOWN`, where 0.6.0 said `FORCED`.

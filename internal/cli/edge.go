@@ -109,9 +109,6 @@ func newEdgeRemoveCommand() *cobra.Command {
 			if err := plan.RemoveEdge(dir, args[0]); err != nil {
 				return err
 			}
-			if err := plan.SaveEdges(dir); err != nil {
-				return err
-			}
 			say(command.OutOrStdout(), "Removed %s. Its certificate is valid until `rootfence rotate tls`.", args[0])
 			return nil
 		})

@@ -1,11 +1,14 @@
 package config_test
 
 import (
+	"bytes"
+	"os"
 	"slices"
 	"testing"
 
 	"github.com/rootfence/rootfence/internal/replica/peer"
 	"github.com/rootfence/rootfence/internal/server/config"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 func TestEachMachineGetsAnEdgeThatCannotPassForANode(t *testing.T) {
@@ -53,5 +56,25 @@ func TestEachMachineGetsAnEdgeThatCannotPassForANode(t *testing.T) {
 	description.Edges = new(0)
 	if plan, err := config.Generate(description); err != nil || len(plan.Edges) > 0 {
 		t.Errorf("a description with no edges gives some, or %v", err)
+	}
+}
+
+func TestAnInterruptedRemovalOfAnEdgeCanBeRepeated(t *testing.T) {
+	dir, services := t.TempDir(), []config.ServiceDescription{{Name: "mail", External: true}}
+	machines := []config.Machine{{Host: "a.test"}, {Host: "b.test"}, {Host: "c.test"}}
+	plan := must.Get(config.Generate(config.Description{DataDir: "data", Machines: machines, Services: services}))
+	must.Do(t, plan.Write(dir))
+	must.Do(t, config.WriteClusterFile(dir, plan.ClusterFile(dir)))
+	path := config.ClusterFilePath(dir)
+	whole := must.Get(os.ReadFile(path))
+	must.Do(t, os.WriteFile(path, []byte("{"), 0o600))
+	if plan.RemoveEdge(dir, "edge-1") == nil {
+		t.Fatal("the removal did not stop at cluster.json")
+	}
+	must.Do(t, os.WriteFile(path, whole, 0o600))
+	must.Do(t, must.Get(config.ReadPlan(dir)).RemoveEdge(dir, "edge-1"))
+	listed := bytes.Contains(must.Get(os.ReadFile(path)), []byte("edge-1"))
+	if listed || must.Get(config.ReadPlan(dir)).Edge("edge-1") != nil {
+		t.Error("the edge is still listed")
 	}
 }

@@ -215,6 +215,7 @@ func NodeURLs(m *apiv1.ClusterMap) map[string]string {
 }
 
 // RemoveEdge forgets an edge, and deletes its keys from dir, since no rotation would rewrite them.
+// It saves the plan last, so that an interrupted removal still finds the edge when it is repeated.
 func (p *Plan) RemoveEdge(dir, name string) error {
 	removed := p.Edge(name)
 	if removed == nil {
@@ -222,15 +223,26 @@ func (p *Plan) RemoveEdge(dir, name string) error {
 	}
 	p.Edges = slices.DeleteFunc(p.Edges, func(e *EdgePlacement) bool { return e == removed })
 	delete(p.Secrets.EdgeKeys, name)
-	if err := os.Remove(filepath.Join(dir, edgesDir, name, keysFile)); !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(filepath.Join(dir, edgesDir, name, keysFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return nil
+	if err := p.describeEdges(dir); err != nil {
+		return err
+	}
+	return p.Save(dir)
 }
 
-// SaveEdges brings dir up to date after edges were added or removed. A local cluster may have no cluster.json yet.
+// SaveEdges brings dir up to date after edges were added.
 func (p *Plan) SaveEdges(dir string) error {
-	if err := cmp.Or(p.Save(dir), p.writeEdges(dir)); err != nil {
+	if err := p.Save(dir); err != nil {
+		return err
+	}
+	return p.describeEdges(dir)
+}
+
+// describeEdges updates the files that follow from the plan's edges. A local cluster may have no cluster.json yet.
+func (p *Plan) describeEdges(dir string) error {
+	if err := p.writeEdges(dir); err != nil {
 		return err
 	}
 	if err := p.relist(dir); !errors.Is(err, fs.ErrNotExist) {
