@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -23,7 +24,7 @@ func ProtectedHTTP(base http.RoundTripper, carrierToken, service string, proxyUR
 	}
 	t := &protectedTransport{base: cmp.Or(base, http.DefaultTransport), token: narrowed}
 	for _, text := range proxyURLs {
-		u, err := parseURL(text)
+		u, err := parseProxyURL(text)
 		if err != nil {
 			return nil, err
 		}
@@ -39,12 +40,40 @@ type protectedTransport struct {
 }
 
 func (t *protectedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if t.staysAtProxies(request) {
-		// The client copies a redirect's headers from the caller's request, which must not have the token.
-		request = request.Clone(request.Context())
-		request.Header.Set("Rootfence-Token", t.token)
+	if !t.staysAtProxies(request) {
+		return t.base.RoundTrip(request)
 	}
-	return t.base.RoundTrip(request)
+	// The client copies a redirect's headers from the caller's request, which must not have the token.
+	sent := request.Clone(request.Context())
+	sent.Header.Set("Rootfence-Token", t.token)
+	if isUnderLocalhost(sent.URL) {
+		// A transport would ask DNS for such a name, or give it to HTTP_PROXY.
+		sent.Host, sent.URL = cmp.Or(sent.Host, sent.URL.Host), atLocalhost(sent.URL)
+	}
+	response, err := t.base.RoundTrip(sent)
+	if err == nil {
+		response.Request = request
+	}
+	return response, err
+}
+
+// parseProxyURL also takes plain http at a name such as crm.localhost, by which a local edge knows the service.
+func parseProxyURL(text string) (*url.URL, error) {
+	if u, err := url.Parse(text); err == nil && isUnderLocalhost(u) {
+		_, err = parseURL(atLocalhost(u).String())
+		return u, err
+	}
+	return parseURL(text)
+}
+
+func isUnderLocalhost(u *url.URL) bool {
+	return u.Scheme == "http" && strings.HasSuffix(strings.ToLower(u.Hostname()), ".localhost")
+}
+
+func atLocalhost(u *url.URL) *url.URL {
+	moved := *u
+	moved.Host = net.JoinHostPort("localhost", cmp.Or(u.Port(), "80"))
+	return &moved
 }
 
 // staysAtProxies reports whether the request, and each that was redirected to it, is for a proxy.

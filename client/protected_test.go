@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/rootfence/rootfence/client"
@@ -43,9 +46,36 @@ func TestProtectedHTTPSendsTheTokenOnlyToTheProxy(t *testing.T) {
 		}
 		response.Body.Close()
 	}
-	for _, proxies := range [][]string{nil, {"http://proxy.invalid"}, {"proxy:80"}} {
+	checkNameUnderLocalhost(t, token)
+	for _, proxies := range [][]string{nil, {"http://proxy.invalid"}, {"http://localhost.invalid"}, {"proxy:80"}} {
 		if _, err := client.ProtectedHTTP(nil, token, "crm", proxies...); reason.Of(err) != reason.Invalid {
 			t.Errorf("the proxies %q gave %v", proxies, err)
 		}
+	}
+}
+
+func checkNameUnderLocalhost(t *testing.T, token string) {
+	edge := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/moved" {
+			http.Redirect(w, r, "/", http.StatusSeeOther)
+		} else {
+			fmt.Fprint(w, r.Host, " ", r.Header.Get("Rootfence-Token"))
+		}
+	}))
+	defer edge.Close()
+	base := &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if !strings.HasPrefix(address, "localhost:") {
+			return nil, fmt.Errorf("a resolver would be asked for %s", address)
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}}
+	host := strings.Replace(edge.Listener.Addr().String(), "127.0.0.1", "crm.localhost", 1)
+	api := must.Get(client.ProtectedHTTP(base, token, "crm", "http://"+host))
+	request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+host+"/moved", nil))
+	response, err := api.Do(request)
+	must.Do(t, err)
+	defer response.Body.Close()
+	if got := string(must.Get(io.ReadAll(response.Body))); got != host+" "+must.Get(client.Narrow(token, "crm")) {
+		t.Errorf("the edge saw %q", got)
 	}
 }

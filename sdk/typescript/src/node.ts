@@ -1,4 +1,5 @@
 // One attempt at one node, over Connect JSON. A failure is UNAVAILABLE only if no byte of the request left.
+import { lookup } from "node:dns/promises";
 import http from "node:http";
 import https from "node:https";
 import { isIPv4, type Socket } from "node:net";
@@ -56,6 +57,10 @@ export class Node {
     } finally {
       clearTimeout(timer);
     }
+    if (answer.response.headers.connection === "close" && (answer.response.statusCode ?? 0) >= 500) {
+      // An edge has sent this client away, and the idle connections may all lead to that edge.
+      for (const idle of Object.values(this.#agent.freeSockets).flat()) idle?.destroy();
+    }
     return this.#interpret(answer);
   }
 
@@ -108,12 +113,32 @@ function parseObject(text: string): Json | undefined {
 
 /** Accepts only a URL that a key or a token may be sent to. */
 export function originOf(url: string): string {
+  return checkedOrigin(url, (parsed) => parsed.hostname === "localhost");
+}
+
+/** Also accepts a name such as crm.localhost, by which a local edge knows the service. */
+export function proxyOriginOf(url: string): string {
+  return checkedOrigin(url, (parsed) => parsed.hostname === "localhost" || isUnderLocalhost(parsed));
+}
+
+export function isUnderLocalhost(url: URL): boolean {
+  return url.protocol === "http:" && url.hostname.endsWith(".localhost");
+}
+
+/** Fetch asks the system's resolver for such a name, and that may ask DNS. */
+export async function requireLoopback(url: URL): Promise<void> {
+  const found = await lookup(url.hostname, { all: true }).catch(() => []);
+  if (found.length > 0 && found.every(({ address }) => isLoopback(address))) return;
+  throw new RootfenceError("INVALID", `${url.hostname} does not resolve to loopback; add it to /etc/hosts`);
+}
+
+function checkedOrigin(url: string, isLocalName: (parsed: URL) => boolean): string {
   const parsed = URL.canParse(url) ? new URL(url) : undefined;
   if (!parsed || !/^https?:$/.test(parsed.protocol) || parsed.href !== `${parsed.origin}/`) {
     // The URL stays out of the message, since it may hold a password.
     throw new RootfenceError("INVALID", "a URL is malformed; use https://HOST:PORT, or http://127.0.0.1:PORT");
   }
-  if (parsed.protocol === "http:" && parsed.hostname !== "localhost" && !isLoopback(parsed.hostname)) {
+  if (parsed.protocol === "http:" && !isLocalName(parsed) && !isLoopback(parsed.hostname)) {
     throw new RootfenceError("INVALID", `${url} would send keys and tokens over the network in plain text; use https`);
   }
   return parsed.origin;

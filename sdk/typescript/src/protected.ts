@@ -1,6 +1,6 @@
 // An HTTP client for a protected API, which sends the token only to the proxy.
 import { RootfenceError } from "./errors.js";
-import { originOf } from "./node.js";
+import { isUnderLocalhost, proxyOriginOf, requireLoopback } from "./node.js";
 import { narrow } from "./token.js";
 
 const maxRedirects = 20;
@@ -16,7 +16,7 @@ export const afterRedirect = new WeakSet<Response | Error>();
  */
 export function protectedFetch(token: string, service: string, ...proxyUrls: string[]): typeof fetch {
   const narrowed = narrow(token, service);
-  const origins = proxyUrls.map(originOf);
+  const origins = proxyUrls.map(proxyOriginOf);
   if (origins.length === 0) throw new RootfenceError("INVALID", "no proxy is named; give the URL of at least one");
 
   async function send(input: string | URL | Request, init: RequestInit | undefined, hops: number): Promise<Response> {
@@ -24,7 +24,9 @@ export function protectedFetch(token: string, service: string, ...proxyUrls: str
     // A Request follows its caller's signal only until it is collected, so fetch gets that signal itself.
     const signal = init?.signal === undefined && input instanceof Request ? input.signal : (init?.signal ?? null);
     const options = { signal, referrer: request.referrer, referrerPolicy: request.referrerPolicy };
-    if (!origins.includes(new URL(request.url).origin)) return fetch(request, options);
+    const url = new URL(request.url);
+    if (!origins.includes(url.origin)) return fetch(request, options);
+    if (isUnderLocalhost(url)) await requireLoopback(url);
     const headers = new Headers(request.headers);
     const hasBody = request.body !== null;
     request.headers.set("Rootfence-Token", narrowed);

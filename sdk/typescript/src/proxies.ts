@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { isReadMethod } from "./classify.js";
 import { persist } from "./client.js";
 import { messageOf, RootfenceError } from "./errors.js";
-import { originOf } from "./node.js";
+import { proxyOriginOf } from "./node.js";
 import { afterRedirect, protectedFetch } from "./protected.js";
 import { quote } from "./token.js";
 
@@ -23,7 +23,7 @@ export class Proxies {
 
   constructor(service: string, urls: string | readonly string[]) {
     this.#service = service;
-    this.#origins = [urls].flat().map(originOf);
+    this.#origins = [urls].flat().map(proxyOriginOf);
     if (this.#origins.length === 0) throw noProxy(service);
     this.#chosen = Math.floor(Math.random() * this.#origins.length);
   }

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
+import dns from "node:dns";
 import { once } from "node:events";
 import { createServer, type RequestListener } from "node:http";
+import { syncBuiltinESMExports } from "node:module";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
@@ -57,4 +59,28 @@ test("a form that is sent again after a 307 has the boundary that its header nam
   body.append("note", "hello");
   const echo = await protectedFetch(token, "mail", proxy)(`${proxy}/moved`, { method: "POST", body });
   assert.equal((await echo.formData()).get("note"), "hello");
+});
+
+test("a name under localhost gets the token only if it resolves to loopback", async (t) => {
+  const url = (await serve(t, (request, response) => response.end(request.headers.host))).replace(
+    "127.0.0.1",
+    "mail.localhost",
+  );
+  let address = "127.0.0.1";
+  const lookups = [
+    t.mock.method(dns.promises, "lookup", async () => [{ address, family: 4 }]),
+    // Fetch itself always gets loopback, so that a failing test sends nothing elsewhere.
+    t.mock.method(dns, "lookup", (_: string, options: { all?: boolean }, done: (...answer: unknown[]) => void) =>
+      options.all ? done(null, [{ address: "127.0.0.1", family: 4 }]) : done(null, "127.0.0.1", 4),
+    ),
+  ];
+  syncBuiltinESMExports();
+  t.after(() => {
+    for (const lookup of lookups) lookup.mock.restore();
+    syncBuiltinESMExports();
+  });
+  const api = protectedFetch(token, "mail", url);
+  assert.equal(await (await api(url)).text(), new URL(url).host);
+  address = "192.0.2.1";
+  await assert.rejects(api(url), { reason: "INVALID" });
 });

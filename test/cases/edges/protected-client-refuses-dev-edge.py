@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """client.ProtectedHTTP refuses the URL that the manual gives for a proxy at the edge of `rootfence dev`.
 
 With --control it is given a node's proxy port.

@@ -54,6 +54,8 @@ class Node:
                 self._idle.append(connection)
             else:
                 connection.close()
+        if response.will_close and response.status >= 500:
+            self.close()  # An edge has sent this client away, and the idle connections may all lead to that edge.
         return self._interpret(response.status, response.getheader("Rootfence-Reason"), reply)
 
     def close(self) -> None:
@@ -120,7 +122,8 @@ def _refusal(reason: str, answer: Json) -> Error:
     return Error(reason, message)
 
 
-def parse_url(url: str) -> tuple[str, int, bool]:
+def parse_url(url: str, *, of_proxy: bool = False) -> tuple[str, int, bool]:
+    """A proxy may also have a name such as crm.localhost, by which a local edge knows the service."""
     # The URL stays out of the message, since it may hold a password.
     malformed = Error("INVALID", "a URL is malformed; use https://HOST:PORT, or http://127.0.0.1:PORT")
     try:
@@ -132,7 +135,8 @@ def parse_url(url: str) -> tuple[str, int, bool]:
     if not host or parts.scheme not in ("http", "https") or extra:
         raise malformed
     secure = parts.scheme == "https"
-    if not secure and host != "localhost" and not _is_loopback(host):
+    is_local = host == "localhost" or _is_loopback(host) or (of_proxy and host.endswith(".localhost"))
+    if not secure and not is_local:
         raise Error("INVALID", f"{url} would send keys and tokens over the network in plain text; use https")
     return host, port or (443 if secure else 80), secure
 

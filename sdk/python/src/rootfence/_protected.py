@@ -1,7 +1,7 @@
 """An HTTP client for a protected API, which sends the token only to the proxy."""
 
 import ssl
-from http.client import HTTPMessage
+from http.client import HTTPConnection, HTTPMessage, HTTPResponse
 from typing import IO
 from urllib import request as urllib
 
@@ -25,8 +25,8 @@ def protected_opener(
         raise Error("INVALID", "no proxy is named; give the URL of at least one")
     opener = urllib.OpenerDirector()
     for handler in (
-        _TokenHandler(narrow(token, service), {parse_url(url) for url in proxy_urls}),
-        urllib.HTTPHandler(),
+        _TokenHandler(narrow(token, service), {parse_url(url, of_proxy=True) for url in proxy_urls}),
+        _PlainHandler(),
         urllib.HTTPSHandler(context=tls),
         urllib.HTTPErrorProcessor(),
         urllib.HTTPDefaultErrorHandler(),
@@ -34,6 +34,24 @@ def protected_opener(
     ):
         opener.add_handler(handler)
     return opener
+
+
+class PlainConnection(HTTPConnection):
+    """It asks no resolver for a name under localhost, since DNS could lead a token off the machine."""
+
+    def connect(self) -> None:
+        name = self.host
+        if name.lower().endswith(".localhost"):
+            self.host = "localhost"
+        try:
+            super().connect()
+        finally:
+            self.host = name
+
+
+class _PlainHandler(urllib.HTTPHandler):
+    def http_open(self, req: urllib.Request) -> HTTPResponse:
+        return self.do_open(PlainConnection, req)
 
 
 class _TokenHandler(urllib.HTTPRedirectHandler):
@@ -62,6 +80,6 @@ class _TokenHandler(urllib.HTTPRedirectHandler):
 
     def _is_proxy(self, request: urllib.Request) -> bool:
         try:
-            return parse_url(f"{request.type}://{request.host}") in self._proxies
+            return parse_url(f"{request.type}://{request.host}", of_proxy=True) in self._proxies
         except Error:
             return False

@@ -9,7 +9,7 @@ from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import closing
 from dataclasses import dataclass
 from email.message import Message
-from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from http.client import HTTPException, HTTPSConnection
 from typing import Any
 from urllib.error import HTTPError, URLError
 from urllib.parse import quote
@@ -19,7 +19,7 @@ from ._classify import is_read_method
 from ._client import _RETRY_FOR, _persist
 from ._errors import Error
 from ._node import parse_url
-from ._protected import protected_opener
+from ._protected import PlainConnection, protected_opener
 from ._threads import started
 
 KEY_HEADER = "Idempotency-Key"
@@ -49,7 +49,7 @@ class Proxies:
     def __init__(self, service: str, urls: str | Sequence[str], tls: ssl.SSLContext | None) -> None:
         self._service = service
         self._urls = [url.removesuffix("/") for url in ([urls] if isinstance(urls, str) else urls)]
-        if not [parse_url(url) for url in self._urls]:
+        if not [parse_url(url, of_proxy=True) for url in self._urls]:
             raise no_proxy(service)
         self._tls = tls or ssl.create_default_context()
         self._chosen = random.randrange(len(self._urls))
@@ -110,11 +110,11 @@ class Proxies:
 
     def _ping(self, url: str, timeout: float) -> bool:
         """A server answers OPTIONS * by itself, so the API never sees it."""
-        host, port, secure = parse_url(url)
+        host, port, secure = parse_url(url, of_proxy=True)
         connection = (
             HTTPSConnection(host, port, timeout=timeout, context=self._tls)
             if secure
-            else HTTPConnection(host, port, timeout=timeout)
+            else PlainConnection(host, port, timeout=timeout)
         )
         try:
             with closing(connection):
