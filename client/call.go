@@ -18,12 +18,7 @@ const handoverGrace = 75 * time.Millisecond
 // Nodes answer every call within their own timeouts, so this is the last resort.
 const answerLimit = 30 * time.Second
 
-var (
-	errClosed = reason.Unavailable.Errorf("the client is closed; make a new one")
-	errFull   = reason.Overloaded.Errorf(
-		"the client already holds %d calls or %d MiB for this group; wait for answers and try again",
-		maxCalls, maxBytes>>20)
-)
+var errClosed = reason.Unavailable.Errorf("the client is closed; make a new one")
 
 // call is one request, through all its attempts. It has one owner at a time: a link, the client's retries,
 // or the goroutine that has taken it from either.
@@ -45,6 +40,8 @@ type call struct {
 	done func(answer []byte, err error)
 	// A forwarded call has a ticket in place of done.
 	ticket intake.Ticket
+	// newWork is set for a forwarded call that a backlog may refuse.
+	newWork bool
 	// named is the service that its frame must name, if its token could mean another.
 	named string
 	// awaited says that a goroutine is blocked on the call.
@@ -122,8 +119,8 @@ func (g *group) submit(c *call) error {
 	if g.client.life.Err() != nil {
 		return errClosed
 	}
-	if !g.hold(c) {
-		return errFull
+	if err := g.hold(c); err != nil {
+		return err
 	}
 	if !c.relayed {
 		c.key = g.client.currentKey()
@@ -234,6 +231,12 @@ func (c *call) hasBetterPort() bool {
 	return other != c.port && !other.failed.Load()
 }
 
+// isLastAttempt reports that leaving the attempt would end the call with an unknown outcome.
+func (c *call) isLastAttempt() bool { return c.options.Once && c.sentAt != 0 }
+
+// isPastHandover reports that the node was asked when even a former leader should have heard of its successor.
+func (o *opinion) isPastHandover(known *lead) bool { return o.askedAt > known.replacedAt+handoverGrace }
+
 // whyLeave says why the attempt should be waited for no longer, or returns "".
 func (c *call) whyLeave(now instant, silent bool) string {
 	limit := max(answerLimit, c.options.Timeout)
@@ -250,6 +253,13 @@ func (c *call) whyLeave(now instant, silent bool) string {
 		return "the node fell silent"
 	case !c.needsLeader() || c.group.client.edge.Load() != nil:
 	case !silent && now-max(c.routedAt, known.learntAt) <= handoverGrace:
+	case c.routedAt < known.replacedAt && !silent && c.isLastAttempt():
+		// A node passes a call on to the new leader by itself, unless it has not heard of that one.
+		o := at.opinion.Load()
+		if named := o.leaders[uint32(c.group.id)]; o.isPastHandover(known) &&
+			(named == 0 || named == at.id.Load() && at != known.leader) {
+			return "the node lost touch with its group"
+		}
 	case c.routedAt < known.replacedAt:
 		// That may be so at a follower too, which passed the call on to the former leader.
 		return "another node took the lead"

@@ -26,7 +26,7 @@ func (c *Client) Forward(service, key string, taken *intake.Call) error {
 	}
 	sent := &call{
 		ctx: context.Background(), options: Options{Once: true, Timeout: forwardTimeout}, ticket: taken.Ticket,
-		op: taken.Op, body: slices.Clone(taken.Request), key: key, relayed: true,
+		op: taken.Op, body: slices.Clone(taken.Request), key: key, relayed: true, newWork: taken.IsNewWork(),
 	}
 	if taken.Op == framing.Spawn {
 		return c.routes.Load().shard(at.home).submit(sent)

@@ -51,6 +51,7 @@ type link struct {
 	weight, credit int
 	sender
 	silence
+	backlog
 }
 
 // startLink returns nil if the client is closed.
@@ -80,6 +81,7 @@ func (l *link) run(life context.Context) error {
 	if l.port.unusable != nil {
 		return errors.New(messageOf(l.port.unusable))
 	}
+	began := c.now()
 	w, err := c.open(life, l.port.parsed, &l.arrived)
 	if err != nil {
 		return err
@@ -87,6 +89,8 @@ func (l *link) run(life context.Context) error {
 	l.port.connected()
 	l.mu.Lock()
 	l.state, l.wire = max(l.state, serving), w
+	l.servingAt = c.now()
+	l.quickest = l.servingAt - began
 	l.hear()
 	l.sendAndUnlock(atOnce)
 	var answered []answered
@@ -168,6 +172,9 @@ func (l *link) add(c *call) bool {
 		l.lastID++
 	}
 	l.calls[l.lastID], l.relays = c, l.relays || c.relayed
+	if c.newWork && l.window == 0 {
+		l.window = widestWindow
+	}
 	l.enqueue(l.lastID, c)
 	haste := withNextBatch
 	if c.awaited || len(l.calls) == 1 || len(l.queue) == batchCalls {
@@ -230,7 +237,9 @@ func (l *link) receive(f framing.Frame, out []answered) ([]answered, error) {
 	case framing.Credit:
 		l.credit = max(int(f.Tag), 1)
 	case framing.Pong:
-		l.pong(l.port.client.now())
+		now := l.port.client.now()
+		l.notePong(now)
+		l.pong(now)
 		l.port.silentEnds.Store(0)
 	case framing.GoingAway:
 		l.drain(len(l.calls) > 0)
@@ -268,9 +277,10 @@ func (l *link) sweep(now instant) (busy bool) {
 		why  string
 	}
 	var out []leaving
+	var stale []*call
 	l.mu.Lock()
-	if len(l.calls) == 0 {
-		l.queue = nil
+	if l.watchBacklog(now); len(l.calls) == 0 {
+		l.dropQueue()
 		l.mu.Unlock()
 		return false
 	}
@@ -280,7 +290,9 @@ func (l *link) sweep(now instant) (busy bool) {
 		if l.state == draining && c.sentAt == 0 {
 			why = cmp.Or(why, "the server began to stop")
 		}
-		if why == "" {
+		if why == "" && !silent && l.isStale(c, now) { // A silent node's unsent calls may yet go to another.
+			stale = append(stale, l.remove(id))
+		} else if why == "" {
 			c.group.noteWait(c, now, silent)
 		} else if out = append(out, leaving{l.remove(id), why}); c.unary != nil && c.sentAt != 0 {
 			l.control = framing.Append(l.control, framing.Cancel, id, nil)
@@ -290,10 +302,16 @@ func (l *link) sweep(now instant) (busy bool) {
 			l.mu.Lock() //nolint:gocritic,staticcheck // It lets others in.
 		}
 	}
-	if len(out) > 0 {
-		l.queue = slices.DeleteFunc(l.queue, func(id uint32) bool { return l.calls[id] == nil })
+	if len(out)+len(stale) > 0 {
+		l.forgetEnded()
 	}
 	l.sendAndUnlock(withNextBatch)
+	var refusals intake.Answers
+	for _, c := range stale {
+		c.ticketAnswers = &refusals
+		c.conclude(nil, errBacklog)
+	}
+	refusals.Flush()
 	for _, o := range out {
 		if c := o.call; c.sentAt == 0 && !c.ended(now) {
 			c.dispatch()

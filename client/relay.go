@@ -38,6 +38,7 @@ func (r *relay) route(ctx context.Context, method string, request any) (*unary, 
 	case interface{ GetToken() string }:
 		if t, err := token.Parse(named.GetToken()); err == nil {
 			u = r.client.toShardOf(t.Carrier.Birth.Name())
+			u.agent = t.Carrier.Birth
 		}
 	}
 	switch api, _, _ := strings.Cut(method[1:], "/"); api {

@@ -43,8 +43,8 @@ type sender struct {
 	sending senderState
 	// queue has the ids of the unsent attempts. Some may have ended.
 	queue []uint32
-	// ahead is at least the number of those at its front that are no new work.
-	ahead int
+	// ends has where each lane ends in the queue.
+	ends [lanes]int
 	// control has other frames to send.
 	control  []byte
 	nextBeat instant
@@ -65,14 +65,47 @@ type numbered struct {
 	*call
 }
 
-// enqueue lets revokes and settlements pass the new work that a slow connection has not yet taken.
-func (s *sender) enqueue(id uint32, c *call) {
-	at := len(s.queue)
-	if c.weight() == 0 {
-		at = min(s.ahead, at)
-		s.ahead = at + 1
+// lane orders the calls that a slow connection has not yet taken.
+type lane int
+
+const (
+	// urgent has revokes and settlements, and all else that is no batched work.
+	urgent lane = iota
+	// quietRoots has the forwarded calls whose root had no other under way, so a root's own calls keep their order.
+	quietRoots
+	ordinary
+	lanes
+)
+
+func (c *call) lane() lane {
+	switch {
+	case c.weight() == 0:
+		return urgent
+	case c.newWork && c.ticket.Earlier() == 0:
+		return quietRoots
 	}
-	s.queue = slices.Insert(s.queue, at, id)
+	return ordinary
+}
+
+func (s *sender) enqueue(id uint32, c *call) {
+	s.queue = slices.Insert(s.queue, s.ends[c.lane()], id)
+	s.lengthen(c.lane())
+}
+
+func (s *sender) lengthen(from lane) {
+	for ; from < lanes; from++ {
+		s.ends[from]++
+	}
+}
+
+func (s *sender) dropQueue() { s.queue, s.ends = nil, [lanes]int{} }
+
+// forgetEnded takes the attempts that have ended out of the queue.
+func (l *link) forgetEnded() {
+	l.queue, l.ends = slices.DeleteFunc(l.queue, func(id uint32) bool { return l.calls[id] == nil }), [lanes]int{}
+	for _, id := range l.queue {
+		l.lengthen(l.calls[id].lane())
+	}
 }
 
 // sendAndUnlock sees that whatever is queued gets written. It never waits for the network.
@@ -157,22 +190,28 @@ func (l *link) writeAll() {
 func (l *link) write(now instant) (more bool) {
 	l.frames, l.written, l.control = append(l.frames[:0], l.control...), l.written+len(l.control), l.control[:0]
 	if l.state == draining {
-		l.queue = nil // The next sweep moves those calls.
+		l.dropQueue() // The next sweep moves those calls.
 	}
-	taken, before := 0, l.written
+	taken, before, heldBack := 0, l.written, false
 	for ; taken < len(l.queue) && len(l.batch) < batchCalls && l.written-before < batchBytes; taken++ {
 		if c := l.calls[l.queue[taken]]; c != nil {
+			if heldBack = l.mustHoldBack(c); heldBack {
+				break
+			}
 			if l.written += c.size(); c.size() >= l.largest || l.read >= l.largestEnd {
 				l.largest, l.largestEnd = c.size(), l.written
 			}
 			c.sentAt, c.offset, l.batch = now, l.written, append(l.batch, numbered{l.queue[taken], c})
 		}
 	}
-	l.queue, l.ahead = slices.Delete(l.queue, 0, taken), max(l.ahead-taken, 0)
+	l.queue = slices.Delete(l.queue, 0, taken)
+	for i, end := range l.ends {
+		l.ends[i] = max(end-taken, 0)
+	}
 	if len(l.batch) > 0 || now >= l.nextBeat {
 		l.nextBeat = l.beatAfter(now)
 	}
-	full := len(l.queue) > 0
+	full := len(l.queue) > 0 && !heldBack
 	l.mu.Unlock()
 	l.encode()
 	if len(l.frames) > 0 {

@@ -50,13 +50,18 @@ func (s *silence) pong(now instant) {
 	s.pingedAt = 0
 }
 
+// ping needs the mutex.
+func (l *link) ping(now instant) {
+	l.pingedAt, l.pingOffset, l.control = now, l.written, framing.Append(l.control, framing.Ping, 0, nil)
+}
+
 // listen counts a tick, and reports whether the server may have stopped. It needs the mutex.
 func (l *link) listen(now instant) (silent bool) {
 	if l.arrived.Swap(false) {
 		l.quiet = 0
 	}
 	if l.quiet++; l.quiet >= pingTicks && l.pingedAt == 0 && l.wire != nil {
-		l.pingedAt, l.control = now, framing.Append(l.control, framing.Ping, 0, nil)
+		l.ping(now)
 	}
 	p, quiet := l.port, l.quiet
 	if now-l.lateAt < lateLapse {

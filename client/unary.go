@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/reason"
@@ -33,6 +34,8 @@ type unary struct {
 	at *node
 	// relayedKey, if set, is sent in place of the client's key.
 	relayedKey *string
+	// agent is the root of a relayed call's token, if it has one.
+	agent ident.Root
 }
 
 // clusterReads has the calls of the Cluster service that change nothing. One connection makes all of its calls.

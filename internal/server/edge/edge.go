@@ -50,6 +50,7 @@ type edge struct {
 	uplink       *uplink
 	proxies      *edgeproxy.Proxies
 	door         *intake.Door
+	failures     failures
 	// life ends when the edge takes no more calls.
 	life context.Context
 }

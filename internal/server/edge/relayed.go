@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 )
 
@@ -83,7 +84,11 @@ func (r *relayed) serveUnary(
 	ctx, cancel := r.untilStopped(ctx)
 	defer cancel()
 	reply := r.replies.New().Interface()
-	return reply, nodes.Invoke(ctx, r.path, request, reply)
+	err = nodes.Invoke(ctx, r.path, request, reply)
+	if rpc.Key(ctx) != "" && credentialOf(request).token == nil {
+		r.failures.note(connlimit.FromContext(ctx), err)
+	}
+	return reply, err
 }
 
 func (r *relayed) serveStream(_ any, out grpc.ServerStream) error {

@@ -24,7 +24,10 @@ type cluster struct {
 // serve returns once ctx has ended and the calls have drained.
 func (e *edge) serve(ctx context.Context, p *port.Port) {
 	counted := port.NewCallCounter()
-	api := rpcserver.New(rpcserver.Config{Life: ctx, Door: e.door, Observe: counted.Observe, Singles: e.batchesSingles})
+	api := rpcserver.New(rpcserver.Config{
+		Life: ctx, Door: e.door, Observe: counted.Observe, Singles: e.batchesSingles,
+		Callers: rpcserver.Callers{WhyDismiss: e.whyDismiss},
+	})
 	e.register(api)
 	p.Drain = port.EffectDrainTimeout
 	routes := e.routes(api, port.NewMetrics(counted, prometheus.CollectorFunc(e.collect)))
@@ -32,8 +35,13 @@ func (e *edge) serve(ctx context.Context, p *port.Port) {
 	context.AfterFunc(ctx, func() { stopped <- time.Now() })
 	var dismissing sync.WaitGroup
 	defer dismissing.Wait()
-	dismissing.Go(func() { e.uplink.dismissWhileCutOff(ctx, api.Dismiss) })
-	p.Serve(ctx, e.uplink.closingWhileCutOff(e.proxies.Handler(routes)), api.GRPC)
+	dismissing.Go(func() {
+		e.dismissWhileCutOff(ctx, func(why error) {
+			api.Dismiss(why)
+			p.CloseIdle()
+		})
+	})
+	p.Serve(ctx, e.closingDismissed(e.proxies.Handler(routes)), api.GRPC)
 	api.Drain(p.Drain - time.Since(<-stopped))
 }
 

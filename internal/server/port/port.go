@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -44,6 +45,8 @@ type Port struct {
 	listener net.Listener
 	security *tls.Config
 	timeout  time.Duration
+	// web is set once the port serves.
+	web atomic.Pointer[http.Server]
 	// Drain is how long calls get to end when the port stops.
 	Drain time.Duration
 	// ByKey, if set, says who has an API key.
@@ -73,6 +76,7 @@ func (p *Port) Serve(ctx context.Context, handler http.Handler, calls *grpc.Serv
 		},
 	}
 	connlimit.Watch(web, p.identify)
+	p.web.Store(web)
 	var servers sync.WaitGroup
 	defer servers.Wait()
 	toRPC, protocols := toWeb, []string{alpnHTTP1}
@@ -96,6 +100,14 @@ func (p *Port) Serve(ctx context.Context, handler http.Handler, calls *grpc.Serv
 	}
 	if web.Shutdown(draining) != nil {
 		web.Close()
+	}
+}
+
+// CloseIdle closes the HTTP connections that wait for a request.
+func (p *Port) CloseIdle() {
+	if web := p.web.Load(); web != nil {
+		web.SetKeepAlivesEnabled(false)
+		web.SetKeepAlivesEnabled(true)
 	}
 }
 

@@ -39,42 +39,17 @@ const (
 
 // place is what a call has of the door until it is answered.
 type place struct {
-	door     *Door
-	conn     *connlimit.Conn
-	root     ident.Root
-	weight   int32
+	door   *Door
+	conn   *connlimit.Conn
+	root   ident.Root
+	weight int32
+	// earlier is the weight that the call's root, or else its connection, had under way when the call came.
+	earlier  int32
 	standing standing
 	// batches is 1 for the first admitted call of a batch, which stands for the batch.
 	batches int8
 	// key stands for the API key of an unproven call that needs one, and is otherwise 0.
 	key uint64
-}
-
-// book divides a bound among holders, by the rule of package share.
-type book[Holder comparable] struct {
-	used int
-	held map[Holder]int
-}
-
-func (b *book[Holder]) take(holder Holder, weight, limit int) bool {
-	own := b.held[holder]
-	if !share.Fits(weight, own, b.used, limit) {
-		return false
-	}
-	if b.held == nil {
-		b.held = map[Holder]int{}
-	}
-	b.held[holder], b.used = own+weight, b.used+weight
-	return true
-}
-
-func (b *book[Holder]) give(holder Holder, weight int) {
-	b.used -= weight
-	if own := b.held[holder] - weight; own > 0 {
-		b.held[holder] = own
-	} else {
-		delete(b.held, holder)
-	}
 }
 
 // Door admits calls to a Backend. A process has one, which all its ports share. It is safe for concurrent use.
@@ -83,8 +58,8 @@ type Door struct {
 	crowding crowding
 
 	mu                 sync.Mutex
-	roots              book[ident.Root]
-	unproven, checking book[*connlimit.Conn]
+	roots              share.Book[ident.Root]
+	unproven, checking share.Book[*connlimit.Conn]
 	batches            int
 }
 
@@ -99,7 +74,7 @@ func (d *Door) Take(batch *Batch) {
 	for _, call := range batch.Calls {
 		if _, err := framing.CountFields(call.Request); err != nil {
 			refusals.Refuse(&call.Ticket, err)
-		} else if batch.Pressure == readloop.Shedding && call.Op != framing.Check && !call.settles() {
+		} else if batch.Pressure == readloop.Shedding && call.IsNewWork() {
 			refusals.Refuse(&call.Ticket, errFull)
 		} else {
 			call.place = d.placeFor(batch, &call)
@@ -147,6 +122,9 @@ func (d *Door) placeFor(batch *Batch, call *Call) place {
 	return p
 }
 
+// IsNewWork reports that the call may be shed, since it is for no permit that exists.
+func (c *Call) IsNewWork() bool { return c.Op != framing.Check && !c.settles() }
+
 // settles reports whether the call ends a permit.
 func (c *Call) settles() bool {
 	const fieldGiveUp = 6
@@ -171,14 +149,16 @@ func (d *Door) admit(calls []Call, pressure readloop.Pressure) {
 func (d *Door) enter(p *place, crowded bool) bool {
 	switch p.standing {
 	case unproven:
-		return d.unproven.take(p.conn, int(p.weight), connectionsWeight)
+		p.earlier = int32(d.unproven.Held(p.conn))
+		return d.unproven.Take(p.conn, int(p.weight), connectionsWeight)
 	case checking:
-		return d.checking.take(p.conn, int(p.weight), rootsWeight)
+		p.earlier = int32(d.checking.Held(p.conn))
+		return d.checking.Take(p.conn, int(p.weight), rootsWeight)
 	case rooted:
-		if crowded && (d.roots.held[p.root] > 0 || d.batches > 2*manyBatches) {
+		if p.earlier = int32(d.roots.Held(p.root)); crowded && (p.earlier > 0 || d.batches > 2*manyBatches) {
 			return false
 		}
-		return d.roots.take(p.root, int(p.weight), rootsWeight)
+		return d.roots.Take(p.root, int(p.weight), rootsWeight)
 	default:
 		return true
 	}
@@ -194,11 +174,11 @@ func leave(places []place) {
 			d.batches -= int(p.batches)
 			switch weight += int(p.weight); p.standing {
 			case unproven:
-				d.unproven.give(conn, int(p.weight))
+				d.unproven.Give(conn, int(p.weight))
 			case checking:
-				d.checking.give(conn, int(p.weight))
+				d.checking.Give(conn, int(p.weight))
 			case rooted:
-				d.roots.give(p.root, int(p.weight))
+				d.roots.Give(p.root, int(p.weight))
 			default:
 			}
 		}

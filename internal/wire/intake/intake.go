@@ -35,6 +35,10 @@ type Ticket struct {
 	place  place
 }
 
+// Earlier returns the weight, as framing.Weigh has it, that the call's root had at the door when the call came.
+// A Backend can thus divide a bound of its own among roots.
+func (t *Ticket) Earlier() int { return int(t.place.earlier) }
+
 // Call is one commit, admit, check, settlement or spawn.
 type Call struct {
 	Ticket

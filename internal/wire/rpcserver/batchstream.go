@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -14,6 +15,9 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/intake"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 )
+
+// shortestDismissed keeps a stream from ending often, since its caller cannot know what became of the unread calls.
+const shortestDismissed = 5 * time.Second
 
 // encoded is a message that gRPC passes on as it is. One that is received lives until release.
 type encoded struct{ bytes *[]byte }
@@ -50,9 +54,13 @@ func (s *Server) serveBatches(kind framing.Kind, stream grpc.ServerStream) error
 		service := cmp.Or(rpc.Header(ctx, rpc.ServiceHeader), s.config.Service)
 		batch := intake.Batch{Conn: connlimit.FromContext(ctx), Key: rpc.Key(ctx), InOrder: true}
 		var err error
-		for err == nil {
+		for began := time.Now(); err == nil; {
 			batch.Service = service
-			err = b.read(kind, &batch, s.take)
+			if err = b.read(kind, &batch, s.take); err == nil && time.Since(began) > shortestDismissed {
+				if err = s.config.Callers.whyDismiss(ctx); err != nil {
+					sayGoAway(ctx)
+				}
+			}
 		}
 		b.end(err)
 	}()

@@ -22,6 +22,16 @@ type Callers struct {
 	ByKey, ByToken func(string) connlimit.Caller
 	// OperatorsOnly refuses the calls that agents make.
 	OperatorsOnly bool
+	// WhyDismiss, if set, returns an error for a connection of frames or gRPC whose caller should connect again.
+	// It is asked as calls come and go, and must not block.
+	WhyDismiss func(*connlimit.Conn) error
+}
+
+func (c Callers) whyDismiss(ctx context.Context) error {
+	if c.WhyDismiss == nil {
+		return nil
+	}
+	return c.WhyDismiss(connlimit.FromContext(ctx))
 }
 
 var errOperatorsOnly = reason.Forbidden.Errorf(

@@ -87,11 +87,17 @@ func (c *frameConn) startCall(id uint32, body []byte) error {
 		c.calls = map[uint32]*frameCall{}
 	}
 	c.calls[id], c.open = call, c.open+1
-	memory := c.limited.Hold(callCost + len(body) + len(c.key))
+	// An edge's connection has the waiting calls of many callers, so their number must not slow it.
+	memory := c.limited.Hold(len(body) + len(c.key))
+	c.limited.AddWork(callCost)
 	go func() {
 		defer memory.Release()
+		defer c.limited.AddWork(-callCost)
 		response, err := method(call)
 		config.Observe(head.Method, err)
+		if why := config.Callers.whyDismiss(ctx); why != nil {
+			c.goAway(why)
+		}
 		call.finish(response, err)
 	}()
 	return nil

@@ -87,7 +87,11 @@ func (s *GRPCServer) openStream(ctx context.Context, info *tap.Info) (context.Co
 			conn.Identify(s.callers.ByKey(rpc.BearerKey(values[0])))
 		}
 	}
-	return context.WithValue(connlimit.NewContext(ctx, conn), streamKey{}, address.meter.newest), nil
+	ctx = context.WithValue(connlimit.NewContext(ctx, conn), streamKey{}, address.meter.newest)
+	if s.callers.whyDismiss(ctx) != nil {
+		sayGoAway(ctx)
+	}
+	return ctx, nil
 }
 
 // RegisterService implements grpc.ServiceRegistrar. It wraps the unary handlers

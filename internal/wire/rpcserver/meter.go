@@ -40,6 +40,7 @@ type meter struct {
 
 	// outgoing belongs to its writer.
 	outgoing frameScanner
+	farewell farewell
 
 	mu      sync.Mutex
 	streams map[uint32]*meteredStream
@@ -96,8 +97,11 @@ func (m *meter) Read(p []byte) (int, error) {
 }
 
 func (m *meter) Write(p []byte) (int, error) {
+	m.farewell.writing.Lock()
+	defer m.farewell.writing.Unlock()
 	n, err := m.Conn.Write(p)
 	m.outgoing.scan(p[:n], m.sent)
+	m.writeFarewell()
 	return n, err
 }
 
@@ -126,6 +130,7 @@ func (m *meter) received(frame http2.FrameHeader, size int) {
 }
 
 func (m *meter) sent(frame http2.FrameHeader, size int) {
+	m.farewell.noteSent(frame)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	s := m.streams[frame.StreamID]

@@ -1,6 +1,6 @@
 # Behind a balancer, a Go client stayed at a cut-off edge
 
-Status: fixed in part.
+Status: fixed.
 
 **Found by** a tester of edges. Behind the manual's nginx, a revoke ended as `UNAVAILABLE` after 40 s, while the other edge was well.
 
@@ -10,6 +10,6 @@ Status: fixed in part.
 
 **Cost.** A caller with one URL needs about 6 s to move. While every edge is cut off, callers keep reconnecting.
 
-**Still open.** By reading, the edge does not end gRPC connections, so a caller that uses gRPC still needs a balancer that closes them.
+**gRPC.** The first fix left those connections open, since grpc-go can drain only a whole server. The edge now writes a `GOAWAY` between two of grpc-go's frames (internal/wire/rpcserver/goaway.go), and ends a stream of batches once its calls are answered. A batch that crosses that end has an unknown outcome.
 
-**Test.** test/cases/edges/client-stays-at-cut-off-edge.py.
+**Test.** test/cases/edges/client-stays-at-cut-off-edge.py, and `TestGRPCCallersLeaveAnEdgeThatIsCutOff`.

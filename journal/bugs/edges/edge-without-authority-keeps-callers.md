@@ -1,19 +1,15 @@
-# An edge that reaches the sinks but no authority stays ready, so revokes behind a balancer are not made
+# An edge that reached the sinks but no authority kept its callers, so their revokes were not made
 
-Status: open.
+Status: fixed.
 
-**Found by** a tester of the fixes to edges. No fix has been tried.
+**Found by** a tester of the fixes to edges. A partition left one edge with the sinks, and the other with the authority. Behind the manual's nginx, a Go client's revoke ended as `UNAVAILABLE` after 40 s, with the root live.
 
-**Kind.** Hang; the revoke is never made. A gap in 82e97abb, and no regression.
+**Cause.** An edge is ready while it reaches the leader of any group, and only an edge that was not ready sent callers away.
 
-**Promise.** Clients leave an edge that cannot serve them. docs/edges.md excuses one group "since no other edge could reach it either", but here the other edge can.
+**Fix.** An edge ends a connection whose calls with an API key have kept failing for 2 s (internal/server/edge/dismiss.go). The balancer then chooses again.
 
-**Trigger.** One partition, with an edge and the sinks on one side, and the authority and the other edge on the other. A Go client is behind the manual's nginx.
+**What was set aside.** The edge cannot tell this partition from an authority that is down for everyone. If it stopped being ready, such an outage would stop all effects too. If it sent away callers that have only tokens, a whole fleet would keep shaking hands.
 
-**Seen.** Every run: UNAVAILABLE after 40 s, with the root live and /readyz 200.
+**Cost.** While a group is down, a caller that keeps asking it with an API key reconnects every few seconds. A balancer that chooses the same edge again costs the revoke another 2 s or more each time.
 
-**Cause.** `CheckReach` (client/reach.go) is content with the leader of any group, so `silence` never grows and nobody is dismissed.
-
-**A fix to try.** Dismiss a connection whose calls to the authority have only failed for 5 s, at a bounded rate. Otherwise list it in docs/known-issues.md.
-
-**Test.** test/cases/edges/edge-without-authority-keeps-callers.py, which is expected to fail.
+**Test.** test/cases/edges/edge-without-authority-keeps-callers.py.

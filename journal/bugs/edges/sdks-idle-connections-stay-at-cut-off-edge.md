@@ -1,19 +1,13 @@
-# Python and TypeScript clients with many idle connections still cannot leave a cut-off edge
+# Python and TypeScript clients with many idle connections could not leave a cut-off edge
 
-Status: open.
+Status: fixed.
 
-**Found by** a tester of the fixes to edges. No fix has been tried.
+**Found by** a tester of the fixes to edges. Behind a layer 4 balancer, a client that had made 150 calls at once got `UNAVAILABLE` for a revoke after 30 s, while the other edge was well.
 
-**Kind.** Hang; the revoke is never made. A gap in 82e97abb, and no regression.
+**Cause.** The edge closed an HTTP connection only when it answered on it, so each retry used up just one of the pool's.
 
-**Promise.** Docs/edges.md: an edge that has been cut off for 5 s closes its callers' connections.
+**Fix.** A cut-off edge closes its idle connections too, which serves every HTTP client. Both SDKs also drop a URL's idle connections after a server's error with `Connection: close`, since [an edge that is only partly cut off](edge-without-authority-keeps-callers.md) closes just the connection that fails.
 
-**Trigger.** A layer 4 balancer that leaves open connections alone. The client has made 150 `CreateRoot` calls at once. Its edge is cut off, and 8 s later it revokes.
+**Cost.** A request that crosses the closing of its idle connection gets no answer, and so has an unknown outcome.
 
-**Seen.** Every run, in both SDKs: UNAVAILABLE after 30 s, with the root live and no connection to the other edge. With one idle connection, the revoke is acknowledged at once.
-
-**Cause.** `closingWhileCutOff` closes a connection of net/http only when it answers on it. Idle ones stay open, so each retry uses up just one of the pool's.
-
-**A fix to try.** Close net/http's idle connections too, as `Server.SetKeepAlivesEnabled(false)` does. Or have the SDKs drop a URL's idle connections after an UNAVAILABLE with `Connection: close`.
-
-**Test.** test/cases/leads/sdks-idle-connections-stay-at-cut-off-edge.py, which is expected to fail.
+**Test.** test/cases/leads/sdks-idle-connections-stay-at-cut-off-edge.py.

@@ -1,17 +1,20 @@
 # Edges keep a peak's calls for up to a minute
 
-Status: open.
+Status: fixed in part.
 
 **Found by** a tester of overload. When the nodes were short of processors and the edges were not, effects were confirmed up to 77 s after they were due, and new ones waited for seconds after the peak.
 
-**Cause.** A node counts a call's 250 ms from when it has read the call. The edge's queue and the sockets before it have no bound in time.
+**Cause.** A node counts a call's 250 ms from when it has read the call. The edge's queue and the sockets before it had no bound in time.
 
-**An attempt that failed.** An edge kept a ping among its calls to each node. If the node went on answering for 250 ms without reaching that ping, the edge refused new effects and spawns until the pong, but for a few from roots with little under way.
+**An attempt that failed.** An edge refused new effects and spawns while a ping was over 250 ms old. That [refused light work at a distant edge](far-edge-refuses-light-load.md), and did not make the case right, so it was undone.
 
-The case still failed in its one run with that change: the median effect failed in every second from the peak's start until 13 s after its end. The machine's load was over 100 on 32 cores, so the run cannot tell whether the change was too little. The change also [refused light work at a distant edge](far-edge-refuses-light-load.md), and so it was undone.
+**Fix.** A busy edge keeps a ping among its calls to each node. If that takes 250 ms longer than the link's quickest one, the edge narrows a window on the bytes that the node has not read (client/backlog.go). The rest waits in the edge's own queue.
+An unsent effect or spawn gets `OVERLOADED` after 1 s, or after 250 ms if its root floods the link or its caller has gone. A link with at most 64 open calls holds nothing back.
 
-**What was set aside.** The age of the oldest open call would count calls that wait for an upstream or an election. The ping's age alone would refuse calls to a paused node, which must go to the next leader.
+**What was set aside.** The age of the oldest open call would count calls that wait for an upstream or an election. Refusing on a late ping alone would refuse calls to a paused node, which must go to the next leader.
 
-**What the next attempt must do.** It must subtract the link's least round trip, refuse nothing while the link has few open calls, and be measured on idle cores.
+**Cost.** After a node has stalled, the window takes up to half a second to open again. A busy edge pings each node 20 times a second, and late pongs make it up to 2 s slower to take that node for silent.
 
-**Test.** The case `stress/edge-keeps-stale-calls` is expected to fail.
+**Still open.** The case has not been measured on idle cores since this change.
+
+**Test.** `TestANodeThatIsBehindGetsNoStaleCalls`, `TestAnUnsentCallIsDroppedWhenItsCallerHasGone` and `TestAFarOrLightLinkHoldsNothingBack`. The case `stress/edge-keeps-stale-calls` keeps its mark until then.

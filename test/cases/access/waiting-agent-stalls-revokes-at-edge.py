@@ -1,4 +1,4 @@
-# mark: open
+# mark: by-hand
 """One agent's waiting calls do not keep revokes with a valid key from passing an edge.
 
 The agent has only its root's token, and leaves 14,000 calls of Finish waiting. --control leaves 100.

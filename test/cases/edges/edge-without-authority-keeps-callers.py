@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """One edge and the sinks are parted from the authority and the other edge. A Go client behind the manual's nginx is at the
 first edge, and revokes a root. With --control the other edge is with the sinks. Either way no acknowledgement can come,
 but the root should be cut."""

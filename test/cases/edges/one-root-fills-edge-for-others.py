@@ -1,4 +1,4 @@
-# mark: open
+# mark: by-hand
 """Through an edge, one root's flood gets another root's single calls refused. At the nodes it does not.
 
 The flood has 400 commits of 256 KiB under way, which is within one root's limit. With --control both agents call the nodes.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A Python and a TypeScript client have the URL of a layer 4 balancer that leaves open connections alone. Each has just made
 150 calls at once, so it has many idle connections. Their edge is cut off from the nodes, and 8 s later they revoke.
 With --control they made those calls one at a time.

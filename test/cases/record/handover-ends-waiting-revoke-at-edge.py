@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A revoke that waits at an edge gets OUTCOME_UNKNOWN when a restarted node is handed its leaderships back.
 
 Every node that has one of the calls keeps running, and the same revokes at those nodes succeed.
