@@ -37,11 +37,7 @@ export function fencedProcessor<Data, Result, Name extends string>(
     keepToken(job, async () => rootfence);
     // Each new beginning counts towards that limit, so under it a suspended job waits in its worker.
     const limit = (Reflect.get(job, "queue")?.opts as WorkerOptions | undefined)?.maxStartedAttempts;
-    // A rate limit or a delay makes a job begin again, though BullMQ counts no failed attempt.
-    // A retry by hand may reset either count of attempts, but it leaves the failures' stack traces.
-    const isRetry =
-      job.attemptsStarted > 1 || Boolean(job.attemptsMade || job.stalledCounter || job.stacktrace?.length);
-    const attempt = { whenSuspended: limit ? "wait" : "yield", isRetry } as const;
+    const attempt = { whenSuspended: limit ? "wait" : "yield" } as const;
     try {
       return await runs.runJob(rootfence, () => process(job, lock, signal), attempt);
     } catch (error) {

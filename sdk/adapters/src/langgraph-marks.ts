@@ -6,20 +6,27 @@ import type { BaseCheckpointSaver, Checkpoint, CheckpointMetadata } from "@langc
 const prefix = "__rootfence_";
 const editorsKey = "rootfence_as_nodes";
 
-/** Returns the words of each mark of this kind. The SDKs of 0.6.0 made none. */
-export function marksOf({ versions_seen }: Checkpoint, kind: string): string[][] {
+/** By kind, the words of a mark. A checkpoint has one mark of each kind. */
+export type Marks = Record<string, (string | number)[]>;
+
+/** Returns the words of the mark of this kind, if there is one. The SDKs of 0.6.0 made none. */
+export function markOf({ versions_seen }: Checkpoint, kind: string): string[] {
   const start = `${prefix}${kind}_`;
-  return Object.keys(versions_seen).flatMap((key) =>
-    key.startsWith(start) ? [key.slice(start.length).split("_")] : [],
-  );
+  const key = Object.keys(versions_seen).find((key) => key.startsWith(start));
+  return key?.slice(start.length).split("_") ?? [];
 }
 
-/** Returns a checkpointer that puts the mark in whatever it saves. */
-export function marking(saver: BaseCheckpointSaver, kind: string, ...words: (string | number)[]): BaseCheckpointSaver {
+/** Returns a checkpointer that puts the marks in whatever it saves. */
+export function marking(saver: BaseCheckpointSaver, marks: Marks): BaseCheckpointSaver {
   const plain = plainSavers.get(saver) ?? saver;
-  const mark = { [prefix + [kind, ...words].join("_")]: {} };
-  const put: BaseCheckpointSaver["put"] = (config, checkpoint, ...rest) =>
-    plain.put(config, { ...checkpoint, versions_seen: { ...checkpoint.versions_seen, ...mark } }, ...rest);
+  const put: BaseCheckpointSaver["put"] = (config, checkpoint, ...rest) => {
+    const seen = { ...checkpoint.versions_seen };
+    for (const [kind, words] of Object.entries(marks)) {
+      for (const key of Object.keys(seen)) if (key.startsWith(`${prefix}${kind}_`)) delete seen[key];
+      seen[prefix + [kind, ...words].join("_")] = {};
+    }
+    return plain.put(config, { ...checkpoint, versions_seen: seen }, ...rest);
+  };
   return withPut(plain, put);
 }
 

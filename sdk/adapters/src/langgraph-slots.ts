@@ -4,7 +4,7 @@
 import { isDeepStrictEqual } from "node:util";
 import { BaseMessage } from "@langchain/core/messages";
 import type { Checkpoint } from "@langchain/langgraph";
-import { marksOf } from "./langgraph-marks.js";
+import { markOf } from "./langgraph-marks.js";
 
 /** A graph that died before its first checkpoint leaves an empty slot, so a resumption looks past this many. */
 export const maxGap = 4;
@@ -28,17 +28,33 @@ export class Slots {
   /** By owner, the slot that it last took in this invocation. */
   readonly #taken = new Map<string, Slot>();
 
-  /** Reads the stored slots, up to the number `through` and then until more than `gap` are empty. */
-  async load(read: (number: number) => Promise<Checkpoint | undefined>, through: number, gap: number): Promise<void> {
+  /**
+   * Reads the stored slots, up to the number `through` and then until more than `gap` are empty.
+   * All tasks of a node share the slots of graphs with turns. The owners of this task begin with `turn`.
+   */
+  async load(
+    read: (number: number) => Promise<Checkpoint | undefined>,
+    through: number,
+    gap: number,
+    turn = "",
+  ): Promise<void> {
     for (let number = 0, last = through + gap; number <= last; number++) {
       const saved = this.#slots.has(number) ? undefined : await read(number);
-      if (saved && !this.#slots.has(number)) {
-        const [owner, first = number] = marksOf(saved, "graph")[0] ?? [];
+      const [owner, first = number] = saved ? markOf(saved, "graph") : [];
+      if (saved && !this.#slots.has(number) && (owner ?? "").startsWith(turn)) {
         const checkpoint = saved.id;
         this.#slots.set(number, { number, owner, first: Number(first), state: "stored", hasActed: true, checkpoint });
       }
       if (this.#slots.has(number)) last = Math.max(last, number + 1 + gap);
     }
+  }
+
+  /** If the owner is new, returns the stored slots of others that come after all that have been taken again. */
+  passedOver(owner: string): number[] {
+    const slots = [...this.#slots.values()];
+    if (slots.some((slot) => slot.owner === owner)) return [];
+    const reached = this.#latest((slot) => this.#taken.has(slot.owner ?? ""))?.number ?? -1;
+    return slots.filter((slot) => slot.owner && slot.number > reached).map(({ number }) => number);
   }
 
   /** Returns the owner's latest slot. Those without an owner go by the order of arrival. */

@@ -3,13 +3,20 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import { createHash } from "node:crypto";
 import { BaseCallbackHandler } from "@langchain/core/callbacks/base";
-import { mergeConfigs, type RunnableConfig } from "@langchain/core/runnables";
-import { type BaseCheckpointSaver, getConfig, type StateSnapshot } from "@langchain/langgraph";
+import { mergeConfigs, type RunnableConfig, RunnableSequence } from "@langchain/core/runnables";
+import {
+  type BaseCheckpointSaver,
+  getConfig,
+  type LangGraphRunnableConfig,
+  type StateSnapshot,
+} from "@langchain/langgraph";
 import { ToolNode } from "@langchain/langgraph/prebuilt";
 import { Pregel } from "@langchain/langgraph/pregel";
 import { ambient, current, maxHeldBack, RootfenceError, type Work } from "rootfence";
-import { editingAs, isEditedAs, marking, marksOf } from "./langgraph-marks.js";
+import { Calls } from "./langgraph-calls.js";
+import { editingAs, isEditedAs, type Marks, marking, markOf } from "./langgraph-marks.js";
 import { maxGap, type Slot, Slots, snapshot } from "./langgraph-slots.js";
+import { Turn } from "./langgraph-turns.js";
 import { within } from "./within.js";
 
 type Compiled = typeof Pregel.prototype;
@@ -18,6 +25,9 @@ type Options = NonNullable<Parameters<Compiled["_streamIterator"]>[1]>;
 const graphKey = "__rootfence_graph";
 /** What LangGraph stores for a task that has not ended. */
 const waitingChannels = /^__(error|interrupt|resume)/;
+const renamed =
+  "this node's subgraph has not ended under another delegate; " +
+  "when you resume a node, give its delegates the same names, and run those that had begun before any new one";
 /** By the step that a task got without a wrapper, the work that started its graph. */
 const callers = new WeakMap<Work, Work>();
 /** The call that a ToolNode is running. An agent's own metadata hides that call's id. */
@@ -105,7 +115,7 @@ export class Task {
     const scope = JSON.stringify([...(caller === this.graph.caller ? [] : caller.scope), ...call]);
     const count = this.#counts.get(scope) ?? 0;
     this.#counts.set(scope, count + 1);
-    const owner = createHash("sha256").update(`${scope}${count}`).digest("hex").slice(0, 32);
+    const owner = hash(`${scope}${count}`);
     return { task: this, owner, arrival: this.subgraphs.arrivals++, names: numbered([...this.names, ...call], count) };
   }
 }
@@ -135,6 +145,7 @@ export class Graph {
   /** By position, the id of the first task that stood there. */
   readonly #firstIds = new Map<string, string>();
   readonly #tasks = new Map<string, Task>();
+  readonly #calls = new Calls();
   readonly #parent: Graph | undefined;
   #slot: Slot | undefined;
   #isEdited: boolean;
@@ -164,24 +175,27 @@ export class Graph {
     compiled: Compiled,
     input: unknown,
     options: Options,
-    begin: (options: Options) => AsyncIterable<unknown>,
+    begin: (input: unknown, options: Options) => AsyncIterable<unknown>,
   ) {
     const config = mergeConfigs(getConfig(), compiled.config, options);
     const { checkpoint_id, checkpoint_map, __pregel_scratchpad, __pregel_resuming } = config.configurable ?? {};
     const parent = taskOf(config);
     const start = parent?.startGraph(enteredWork());
     const graph = new Graph(compiled, config, start);
-    const isRetried = start && graph.isSaved && (await graph.#takeSlot(start, snapshot(input), __pregel_resuming));
+    const isRetried =
+      start && graph.isSaved && (await graph.#takeSlot(compiled, start, snapshot(input), __pregel_resuming));
     const { number: subgraphCounter = start?.arrival ?? 0, owner = "", first = 0 } = graph.#slot ?? {};
-    const namespace = parent ? numbered([parent.namespace], subgraphCounter).join("|") : "";
+    const namespace = parent ? graph.#namespaceUnder(parent, subgraphCounter) : "";
     // Under a task of a graph that began outside the run, the thread's state is that graph's.
     const isReadable = graph.isSaved && graph.#thread !== undefined && (parent || !__pregel_scratchpad);
     if (isReadable && graph.#prefix) await graph.#readFirstAttempt(compiled, graph.#prefix.join("|"));
     else if (isReadable) await graph.#readEdits(compiled, namespace, checkpoint_id ?? checkpoint_map?.[namespace]);
 
-    const mark = graph.#hasTurns ? ["top", 0] : [owner, first];
+    const holdsRun = isReadable && !parent;
+    const turn = holdsRun && !checkpoint_id ? await graph.#takeTurn(compiled, input, options) : { input, marks: {} };
+    const mark = { ...turn.marks, graph: graph.#slot ? [owner, first] : ["top", 0] };
     const saver = graph.isSaved && {
-      __pregel_checkpointer: marking(graph.#saver as BaseCheckpointSaver, "graph", ...mark),
+      __pregel_checkpointer: marking(graph.#saver as BaseCheckpointSaver, mark),
     };
     const scratchpad = parent && { __pregel_scratchpad: { ...__pregel_scratchpad, subgraphCounter } };
     const parentRuns = new Map<string, string | undefined>();
@@ -208,11 +222,10 @@ export class Graph {
       ...(graph.isSaved && { durability: "sync", checkpointDuring: undefined }),
     };
 
-    const holdsRun = isReadable && !parent;
     if (holdsRun) graph.#caller.setResumable(String(graph.#thread), true);
     let state: Slot["state"] = "failed";
     try {
-      yield* within((call) => ambient.run(() => graph.#locate(), call), begin(own));
+      yield* within((call) => ambient.run(() => graph.#locate(), call), begin(turn.input, own));
       state = "ended";
     } finally {
       if (graph.#slot) graph.#slot.state = state;
@@ -224,12 +237,29 @@ export class Graph {
     }
   }
 
+  /** Returns the outermost graph's input, which is null if a job's retry resumes the turn that it has asked for. */
+  async #takeTurn(compiled: Compiled, input: unknown, options: Options): Promise<{ input: unknown; marks: Marks }> {
+    const turn = new Turn(this.#caller, String(this.#thread), input);
+    const saved = (await this.#saved(""))?.checkpoint;
+    const pauses = [options, compiled].some((from) => from.interruptBefore?.length || from.interruptAfter?.length);
+    const isAtBreakpoint = pauses && (await this.#state(compiled, "")).tasks.length > 0;
+    return { input: turn.isRepeat(saved, isAtBreakpoint) ? null : input, marks: turn.markAfter(saved) };
+  }
+
   /** Finds the checkpoints and the names of a subgraph. It returns whether a retry resumes them. */
-  async #takeSlot({ task, owner, arrival }: Start, input: unknown, isResuming: boolean): Promise<boolean> {
+  async #takeSlot(compiled: Compiled, start: Start, input: unknown, isResuming: boolean): Promise<boolean> {
+    const { task, arrival } = start;
     const { slots, firstSlots } = task.subgraphs;
+    const turn = this.#hasTurns ? hash(task.names.join("|")) : "";
+    const owner = turn + start.owner;
     const under = (names: string[]) => async (number: number) =>
       (await this.#saved(numbered(names, number).join("|")))?.checkpoint;
-    await slots.load(under([task.namespace]), arrival, isResuming ? maxGap : 0);
+    await slots.load(under([this.#namespaceUnder(task, 0)]), arrival, isResuming ? maxGap : 0, turn);
+    // A new delegate may be a renamed one, whose graph must go on, or a sibling, whose graph must begin.
+    for (const number of this.#caller.isDelegate ? slots.passedOver(owner) : []) {
+      const { tasks } = await this.#state(compiled, this.#namespaceUnder(task, number));
+      if (tasks.length > 0) throw new RootfenceError("INVALID", renamed);
+    }
     // A graph with turns finds those of earlier tasks by LangGraph's own number.
     const { slot, isRetried } = slots.take(owner, arrival, this.#hasTurns ? arrival : 0, input);
     this.#slot = slot;
@@ -242,6 +272,11 @@ export class Graph {
       this.#prefix = first === undefined ? [...task.names, `graph ${owner}`] : numbered(task.names, first);
     } else if (slot.first !== slot.number) this.#prefix = numbered(task.names, slot.first);
     return isRetried;
+  }
+
+  /** The namespace of a graph with turns has no task's id. */
+  #namespaceUnder({ namespace }: Task, number: number): string {
+    return numbered([this.#hasTurns ? namespace.replace(/:[^|]*/g, "") : namespace], number).join("|");
   }
 
   isOldTask(namespace: string): boolean {
@@ -295,16 +330,25 @@ export class Graph {
     return this.#tasks.get(namespace) ?? this.#begin(namespace, metadata);
   }
 
+  /** Comes before any code of a task, in each of its attempts. */
+  noteAttempt({ configurable = {}, executionInfo }: LangGraphRunnableConfig): void {
+    const { checkpointNs = "", checkpointId = "", nodeAttempt = 1 } = executionInfo ?? {};
+    const calls = configurable.__pregel_scratchpad?.callCounter ?? 0;
+    if (nodeAttempt > 1) this.#calls.noteRetry(checkpointNs, checkpointId, nodeAttempt, calls);
+  }
+
   #begin(namespace: string, metadata: Record<string, unknown>): Task {
-    const actual = namespace.split("|");
+    const identity = this.#calls.first(namespace, metadata);
+    const actual = identity.namespace.split("|");
     // A graph with turns has a namespace of LangGraph's making. If it has begun anew, its agent keeps its carrier.
     const { number = 0, first = 0 } = this.#slot ?? {};
     const above = number === first ? actual.slice(0, -1) : numbered(actual.slice(0, -2), first);
-    const position = positionOf(metadata.langgraph_step, metadata.langgraph_node, metadata.langgraph_path);
+    const position = positionOf(metadata.langgraph_step, metadata.langgraph_node, identity.path);
     const id = this.#firstIds.get(position) ?? (this.#prefix && `${this.#ordinal} ${position}`);
     const own = id ? [`${metadata.langgraph_node}:${id}`] : actual.slice(-1);
     const task = new Task(this, namespace, [...(this.#prefix ?? above), ...own], this.#tasks.get(namespace));
-    task.isEdited = this.#isEdited || (!this.#prefix && this.#firstIds.has(position));
+    task.isEdited =
+      this.#isEdited || identity.namespace !== namespace || (!this.#prefix && this.#firstIds.has(position));
     this.#tasks.set(namespace, task);
     return task;
   }
@@ -330,7 +374,7 @@ export class Graph {
     let state = await this.#state(compiled, namespace, checkpoint);
     const step = Number(state.metadata?.step) + 1;
     const saved = state.tasks.length > 0 ? await this.#saved(namespace, checkpoint) : undefined;
-    if (saved && marksOf(saved.checkpoint, "graph").length === 0)
+    if (saved && markOf(saved.checkpoint, "graph").length === 0)
       for (const { id } of state.tasks) this.#oldTasks.add(id);
     let waiting = idsOf(state, step);
     while (state.parentConfig && ["update", "fork"].includes(String(state.metadata?.source))) {
@@ -372,6 +416,10 @@ export class Graph {
   }
 }
 
+function hash(text: string): string {
+  return createHash("sha256").update(text).digest("hex").slice(0, 32);
+}
+
 function numbered(names: string[], number: number): string[] {
   return number > 0 ? [...names, String(number)] : names;
 }
@@ -387,7 +435,14 @@ function positionOf(step: unknown, node: unknown, path: unknown): string {
 const plain = Pregel.prototype._streamIterator;
 Pregel.prototype._streamIterator = function (input, options) {
   if (!ambient.getStore()) return plain.call(this, input, options);
-  return Graph.stream(this, input, options ?? {}, (own) => plain.call(this, input, own));
+  return Graph.stream(this, input, options ?? {}, (input, own) => plain.call(this, input, own));
+};
+
+// Every task is such a sequence, and no callback gets its config.
+const invoke = RunnableSequence.prototype.invoke;
+RunnableSequence.prototype.invoke = function (input, config) {
+  if (config) (config.configurable?.[graphKey] as Graph | undefined)?.noteAttempt(config);
+  return invoke.call(this, input, config);
 };
 
 // An edit may be made outside any run, so this one wrapper acts everywhere.

@@ -28,7 +28,6 @@ class JobsTest(unittest.TestCase):
             await asyncio.gather(tool.acommit("mail", "apology"), tool.acommit("mail", "tea"), return_exceptions=True)
 
         job, commit = job_that_meets("KEY_REUSED")
-        job.branch.tree.is_retry = True
         asyncio.run(both())
         self.assertEqual([call.args[3] for call in commit.call_args_list], ["apology"])
         self.assertRaisesRegex(Error, "KEY_REUSED", job.branch.complete)
@@ -44,6 +43,6 @@ class JobsTest(unittest.TestCase):
             return mock.Mock(outcome="committed", replayed=False)
 
         job, commit = job_that_meets("")
-        job.branch.tree.is_retry, commit.side_effect, together = True, answer, threading.Barrier(2)
+        commit.side_effect, together = answer, threading.Barrier(2)
         asyncio.run(three())
         self.assertEqual(commit.call_count, 3)

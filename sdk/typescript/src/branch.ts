@@ -19,8 +19,6 @@ export interface Tree {
   top?: Branch;
   /** A job yields, so that its worker can serve other roots. */
   whenSuspended: "wait" | "yield";
-  /** An earlier attempt at the job may have made writes. */
-  isRetry?: boolean;
   /** The refusal that has ended this attempt at a job. */
   halted?: RootfenceError;
   /** Finished carriers, oldest first. A retry needs them, so no seal may take them yet. */

@@ -41,6 +41,11 @@ export class Places {
   onUse: ((what: "write" | "carrier") => void) | undefined;
   readonly #order: Order;
   readonly #counts = new Map<string, number>();
+  /** By the name of its delegates, and then by request: the keys that those have left unsettled at their ends. */
+  readonly #left = new Map<string, Map<string, string[]>>();
+  /** If it is a delegate's, its share of those keys, and the writes that have taken one. */
+  #inherited = new Map<string, string[]>();
+  readonly #taken = new Map<string, string>();
 
   constructor(step = "", shared?: Order) {
     this.step = step;
@@ -130,6 +135,28 @@ export class Places {
   /** An API gets one key for siblings that send the same key and request, so the carrier's path is a part. */
   key(path: string[], number: number): string {
     return digest(...path, this.#order.id, number);
+  }
+
+  /** A delegate that is tried again is another carrier, but the API must get a failed write's key again. */
+  follow(parent: Places, name: string): void {
+    this.#inherited = parent.#left.get(name) ?? this.#inherited;
+    parent.#left.set(name, this.#inherited);
+  }
+
+  keyOfWrite(path: string[], request: string, number: number): string {
+    const write = digest(request, number);
+    const inherited = this.#taken.get(write) ?? this.#inherited.get(request)?.shift();
+    if (inherited) this.#taken.set(write, inherited);
+    return inherited ?? this.key(path, number);
+  }
+
+  /** Leaves the keys of a delegate's unsettled writes to the next delegates of its name. */
+  handOver(path: string[]): void {
+    for (const { target, content, number } of this.#order.unsettled) {
+      const request = digest(target, content);
+      const key = this.#taken.get(digest(request, number)) ?? this.key(path, number);
+      this.#inherited.set(request, [...(this.#inherited.get(request) ?? []), key]);
+    }
   }
 
   #next(what: string): number {

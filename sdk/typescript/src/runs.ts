@@ -45,9 +45,9 @@ export class Runs {
   async runJob<T>(
     sealed: unknown,
     body: () => T | PromiseLike<T>,
-    { whenSuspended = "yield", isRetry }: Partial<Pick<Tree, "whenSuspended" | "isRetry">> = {},
+    { whenSuspended = "yield" }: Partial<Pick<Tree, "whenSuspended">> = {},
   ): Promise<T> {
-    const tree: Tree = { client: this.#client, whenSuspended, isRetry, heldBack: new Set() };
+    const tree: Tree = { client: this.#client, whenSuspended, heldBack: new Set() };
     return this.#complete(new Branch(tree, this.#settings.seals.open(sealed)), body, isEdited(sealed));
   }
 

@@ -38,6 +38,8 @@ export class Work {
   isEdited = false;
   /** For adapters: the step and the delegates that lead to it from a framework's task. */
   scope: string[] = [];
+  /** For adapters. */
+  isDelegate = false;
   readonly #settings: Settings;
   readonly #branch: Branch;
   #check: Work | undefined;
@@ -103,7 +105,9 @@ export class Work {
     const branch = this.#branch.child({ services, allow, name: this.places.name(name, ordinal), kind: "task" });
     const work = this.#derived(branch);
     work.scope = [...this.scope, `${name} ${ordinal}`];
-    return branch.complete(() => work.run(body));
+    work.isDelegate = true;
+    work.places.follow(this.places, name);
+    return branch.complete(() => work.run(body)).finally(() => work.places.handOver(branch.path));
   }
 
   // The rest is for adapters.
@@ -187,6 +191,14 @@ export class Work {
     return new Branch(this.#branch.tree, this.#settings.seals.open(sealed)).holdBack();
   }
 
+  /** In a job, returns an id that this step has for this input in every attempt. */
+  idInJob(input: () => string): string | undefined {
+    const { tree, path } = this.#branch;
+    // A job that began again would give its inputs again.
+    tree.whenSuspended = "wait";
+    return tree.top ? undefined : digest(...path, this.places.step, input());
+  }
+
   /** Says whether a graph's thread can go on later. A run is not finished meanwhile, but a job never comes back. */
   setResumable(thread: string, resumable: boolean): void {
     if (resumable && this.#branch.tree.top) this.#branch.resumable.add(thread);
@@ -247,9 +259,10 @@ export class Work {
     const attempt = async () => {
       const [number, content] = await ready;
       if (this.#divergence) throw this.#divergence;
+      const ownKey = this.places.keyOfWrite(path, digest(write.target, content), number);
       const sendAt = (place: number) => {
         hasMoved = place !== number;
-        return send(this.places.key(path, place));
+        return send(hasMoved ? this.places.key(path, place) : ownKey);
       };
       const giveBack = () => this.places.giveBack(write.target, content, number);
       try {
@@ -270,8 +283,9 @@ export class Work {
       }
     };
     // A model that is asked anew may move a write, which must not be out before that refusal comes.
+    // Any attempt may be a retry: a job that its parent adds again bears no trace of its first copy.
     // An edit may move one to a free place, which the writes before it must fill first.
-    if (!this.isEdited && !(tree.isRetry && this.places.shared)) return attempt();
+    if (!this.isEdited && !this.places.shared) return attempt();
     return this.places.inTurn(write.service, attempt, ({ answer }) => !hasMoved && verdictOf(answer) === "new");
   }
 }

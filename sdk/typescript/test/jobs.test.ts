@@ -36,6 +36,6 @@ test("a suspended job that has added a job waits, and does not begin again", asy
 test("a retried agent sends nothing after a write that differs, and fails", async () => {
   const { runs, job, sent } = await jobThatMeets("KEY_REUSED");
   const both = () => Promise.allSettled(["apology", "tea"].map((item) => current().unsaved().commit("mail", item)));
-  await assert.rejects(runs.runJob(job, both, { isRetry: true }), { reason: "KEY_REUSED" });
+  await assert.rejects(runs.runJob(job, both), { reason: "KEY_REUSED" });
   assert.deepEqual(sent, ["apology"]);
 });

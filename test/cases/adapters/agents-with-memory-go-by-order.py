@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node runs two agents with checkpointers of their own, each in a named delegate. The second waits for a person.
 The resumed node skips the first.
 
@@ -7,7 +7,32 @@ The control runs both again.
 
 from rig import main
 
-DRIVER = """
+JAVASCRIPT = """
+import { Command, interrupt, MemorySaver, MessagesAnnotation, START, StateGraph } from "@langchain/langgraph";
+import { createAgent, tool } from "langchain";
+import { current } from "rootfence";
+import { fenced, fencedNode } from "rootfence/langgraph";
+import { z } from "zod";
+import { control, inRun, langchainModel, main, order } from "./shared.mjs";
+
+const buy = tool(({ item }) => order(item === "tea" ? item : interrupt("which?")), { name: "buy", schema: z.object({ item: z.string() }) });
+const items = ["tea", "milk"];
+async function shop() {
+  for (const item of [...items]) {
+    const model = await langchainModel((results) => (results ? [] : [["buy", { item }]]));
+    const buyer = createAgent({ model, tools: [buy], checkpointer: true, middleware: fenced("buyer") });
+    await current().delegate(item, () => buyer.invoke({ messages: "shop" }));
+    if (!control) items.shift();
+  }
+}
+const graph = new StateGraph(MessagesAnnotation).addNode("shop", fencedNode(shop)).addEdge(START, "shop").compile({ checkpointer: new MemorySaver() });
+await main(async () => {
+  for (const input of [{ messages: "shop" }, new Command({ resume: "milk" })]) await inRun(() => graph.invoke(input, { configurable: { thread_id: "1" } }));
+  return "done";
+});
+"""
+
+PYTHON = """
 from langchain.agents import create_agent
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.graph import START, MessagesState, StateGraph
@@ -41,8 +66,14 @@ main(whole)
 
 
 def play(rig):
-    result = rig.python(DRIVER, TOKEN=rig.root("a")).result()
-    return rig.orders != ["tea", "milk"], f"the run got {result}, and the API has {rig.orders}"
+    saw, wrong = [], False
+    for name, start, source in [("ts", rig.javascript, JAVASCRIPT), ("py", rig.python, PYTHON)]:
+        rig.reset()
+        result = start(source, TOKEN=rig.root(name)).result()
+        buyers = len(rig.carriers(name, "buyer"))
+        wrong |= rig.orders != ["tea", "milk"] or buyers != 2
+        saw.append(f"{name}: the run got {result}, {buyers} buyers have carriers, and the API has {rig.orders}")
+    return wrong, "; ".join(saw)
 
 
 main(play)

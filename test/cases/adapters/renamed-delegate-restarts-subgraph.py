@@ -1,5 +1,6 @@
-# mark: open
+# mark: fixed
 """A node names its delegate after the present request. The delegate's subgraph orders, waits, and is resumed.
+That must either go on, or be refused before any write, and go on once the delegate has its first name again.
 
 The control keeps the name.
 """
@@ -10,7 +11,7 @@ JAVASCRIPT = """
 import { Annotation, Command, interrupt, MemorySaver, START, StateGraph } from "@langchain/langgraph";
 import { current } from "rootfence";
 import { fencedNode } from "rootfence/langgraph";
-import { control, inRun, main, order } from "./shared.mjs";
+import { control, inRun, main, order, report } from "./shared.mjs";
 
 const State = Annotation.Root({ item: Annotation() });
 const config = { configurable: { thread_id: "1" } };
@@ -24,8 +25,14 @@ const checkout = new StateGraph(State)
 const shop = (state) => current().delegate(`buyer ${control ? 0 : requests++}`, () => checkout.invoke(state));
 const graph = new StateGraph(State).addNode("shop", fencedNode(shop)).addEdge(START, "shop").compile({ checkpointer: new MemorySaver() });
 await main(async () => {
-  for (const input of [{ item: "" }, new Command({ resume: "milk" })]) await inRun(() => graph.invoke(input, config));
-  return "done";
+  const resume = () => inRun(() => graph.invoke(new Command({ resume: "milk" }), config)).then(() => "done");
+  await inRun(() => graph.invoke({ item: "" }, config));
+  return resume().catch(async (error) => {
+    if (control || error.reason !== "INVALID" || !error.message.includes("the same names")) throw error;
+    await report("refused");
+    requests = 0;
+    return resume();
+  });
 });
 """
 
@@ -55,10 +62,21 @@ def shop(state):
 
 graph = StateGraph(State).add_node("shop", fenced_node(shop)).add_edge(START, "shop").compile(InMemorySaver())
 
+def invoke(input):
+    with run():
+        graph.invoke(input, config)
+
 def whole():
-    for input in ({"item": ""}, Command(resume="milk")):
-        with run():
-            graph.invoke(input, config)
+    global requests
+    invoke({"item": ""})
+    try:
+        invoke(Command(resume="milk"))
+    except Error as error:
+        if CONTROL or error.reason != "INVALID" or "the same names" not in str(error):
+            raise
+        report("refused")
+        requests = iter([0])
+        invoke(Command(resume="milk"))
     return "done"
 
 main(whole)
@@ -66,12 +84,13 @@ main(whole)
 
 
 def play(rig):
-    saw, wrong = [], False
+    saw, early, wrong = [], [], False
     for name, start, source in [("ts", rig.javascript, JAVASCRIPT), ("py", rig.python, PYTHON)]:
         rig.reset()
+        rig.on["refused"] = lambda: early.extend(rig.orders[1:])
         result = start(source, TOKEN=rig.root(name)).result()
-        wrong |= rig.orders != ["tea", "milk"]
-        saw.append(f"{name}: the run got {result}, and the API has {rig.orders}")
+        wrong |= rig.orders != ["tea", "milk"] or bool(early)
+        saw.append(f"{name}: after {rig.events} the run got {result}, and the API has {rig.orders}")
     return wrong, "; ".join(saw)
 
 

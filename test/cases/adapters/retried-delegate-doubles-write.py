@@ -1,8 +1,22 @@
-# mark: open
+# mark: fixed
 """A tool makes a write in a `delegate`, the API acts and answers 502, and the tool tries the delegate again.
 With --control the loop is inside the delegate."""
 
 from rig import main
+
+JAVASCRIPT = """
+import { current } from "rootfence";
+import { control, inRun, main, report } from "./shared.mjs";
+
+const narrowed = (here, body) => (here ? current().delegate("buyer", body, { allow: ["POST /orders"] }) : body());
+async function post() {
+  const { status } = await current().fetch("orders", "/orders", { method: "POST", body: "tea" });
+  if (status >= 500) throw new Error(`${status}`);
+  return status;
+}
+const attempt = () => narrowed(!control, post).catch(async () => void (await report("failed")));
+await main(() => inRun(() => narrowed(control, async () => (await attempt()) ?? attempt())));
+"""
 
 PYTHON = """
 from contextlib import nullcontext
@@ -28,9 +42,14 @@ main(buy)
 
 def play(rig):
     rig.cli("service", "declare", "orders", "--final-status", "502")
-    rig.after_order = lambda request, _: not rig.events and (request.answer(502, "bad gateway") or True)
-    result = rig.python(PYTHON, TOKEN=rig.root("a")).result()
-    return len(rig.orders) > 1, f"after {rig.events} the tool got {result}, and the API has {rig.orders}"
+    saw, wrong = [], False
+    for name, start, source in [("ts", rig.javascript, JAVASCRIPT), ("py", rig.python, PYTHON)]:
+        rig.reset()
+        rig.after_order = lambda request, _: not rig.events and (request.answer(502, "bad gateway") or True)
+        result = start(source, TOKEN=rig.root(name)).result()
+        wrong |= rig.orders != ["tea"]
+        saw.append(f"{name}: the run got {result}, and the API has {rig.orders}")
+    return wrong, "; ".join(saw)
 
 
 main(play)

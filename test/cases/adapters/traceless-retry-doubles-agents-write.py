@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A BullMQ job that keeps no stack traces fails after an order, and is retried with both of its counts reset.
 Asked anew, its model puts another order before that one.
 

@@ -32,8 +32,6 @@ class Tree:
     """A job yields, so that its worker can serve other roots."""
     top: "Branch | None" = None
     """The run's own carrier, whose parent is the caller's business. A job has none."""
-    is_retry: bool = False
-    """An earlier attempt at the job may have made writes."""
     halted: Error | None = None
     """The refusal that has ended this attempt at a job."""
     held_back: dict["Branch", None] = field(default_factory=dict)

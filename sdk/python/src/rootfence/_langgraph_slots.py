@@ -14,9 +14,10 @@ from langchain_core.messages import BaseMessage
 from langgraph.checkpoint.base import Checkpoint
 from pydantic import BaseModel
 
+from ._langgraph_marks import mark_of
+
 MAX_GAP = 4
 """A graph that died before its first checkpoint leaves an empty slot, so a resumption looks past this many."""
-_MARK = "__rootfence_graph_"
 
 
 @dataclasses.dataclass
@@ -58,12 +59,22 @@ class Slots:
                 last = max(last, number + 1 + gap)
             number += 1
 
-    def load(self, number: int, saved: Checkpoint) -> None:
-        owner, first = mark_of(saved) or (None, number)
+    def load(self, number: int, saved: Checkpoint, turn: str) -> None:
+        """All tasks of a node share the slots of graphs with turns. The owners of this task begin with `turn`."""
+        owner, first = mark_of(saved, "graph") or (None, number)
+        slot = Slot(number, owner, int(first), "stored", has_acted=True, recency=(0, saved["id"]))
+        if (owner or "").startswith(turn):
+            with self._lock:
+                self._slots.setdefault(number, slot)
+
+    def passed_over(self, owner: str) -> list[int]:
+        """If the owner is new, return the stored slots of others that come after all that have been taken again."""
         with self._lock:
-            self._slots.setdefault(
-                number, Slot(number, owner, first, "stored", has_acted=True, recency=(0, saved["id"]))
-            )
+            taken = {slot.owner for slot in self._slots.values() if slot.state != "stored"}
+            reached = max((number for number, slot in self._slots.items() if slot.owner in taken), default=-1)
+            if any(slot.owner == owner for slot in self._slots.values()):
+                return []
+            return [number for number, slot in self._slots.items() if slot.owner and number > reached]
 
     def find(self, owner: str, arrival: int) -> Slot | None:
         """Return the owner's latest slot. Those without an owner go by the order of arrival."""
@@ -94,21 +105,6 @@ class Slots:
         slot = self._slots[max(unowned)]
         slot.owner = owner
         return slot
-
-
-def mark(checkpoint: Checkpoint, slot: Slot | None) -> None:
-    """A checkpointer may drop metadata, but must keep the versions that each node has seen.
-
-    So a mark is a node that has seen nothing, which LangGraph copies to every later checkpoint, also to an edit's.
-    """
-    if not mark_of(checkpoint):
-        checkpoint["versions_seen"][f"{_MARK}{slot.owner}_{slot.first}" if slot else f"{_MARK}top_0"] = {}
-
-
-def mark_of(checkpoint: Checkpoint) -> tuple[str, int] | None:
-    """Return the owner, and the number of its first slot. The SDKs of 0.6.0 made no marks."""
-    marks = (key.removeprefix(_MARK).split("_") for key in checkpoint["versions_seen"] if key.startswith(_MARK))
-    return next(((owner, int(first)) for owner, first in marks), None)
 
 
 def snapshot(input: object, depth: int = 4) -> object:

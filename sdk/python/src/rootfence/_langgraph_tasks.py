@@ -17,7 +17,8 @@ from typing import Any, Literal
 from langchain_core.runnables import RunnableConfig
 from langchain_core.runnables.config import var_child_runnable_config
 from langchain_core.tools import BaseTool
-from langgraph._internal._config import ensure_config
+from langgraph._internal._config import ensure_config, recast_checkpoint_ns
+from langgraph.func import _TaskFunction
 from langgraph.prebuilt import ToolNode
 from langgraph.pregel import Pregel
 from langgraph.pregel._loop import PregelLoop
@@ -26,7 +27,10 @@ from langgraph.types import StateSnapshot
 from ._ambient import current, entered_work, locators
 from ._branch import MAX_HELD_BACK, Branch
 from ._errors import Error
-from ._langgraph_slots import MAX_GAP, Slot, Slots, mark, mark_of, snapshot
+from ._langgraph_calls import Calls
+from ._langgraph_marks import mark, mark_of
+from ._langgraph_slots import MAX_GAP, Slot, Slots, snapshot
+from ._langgraph_turns import Turn
 from ._places import digest
 from ._threads import in_thread
 from ._work import Work
@@ -34,12 +38,17 @@ from ._work import Work
 _Compiled = Pregel[Any, Any, Any, Any]
 _Reads = Generator[tuple[Literal["state", "tuple"], RunnableConfig], Any, None]
 """It yields what it needs from the checkpointer, so that it serves both `stream` and `astream`."""
+_BREAKPOINTS = ("interrupt_before", "interrupt_after")
 _GRAPH = "__rootfence_graph"
 _RESUMING = "__pregel_resuming"
 _SAVER = "__pregel_checkpointer"
 _SCRATCHPAD = "__pregel_scratchpad"
 # What LangGraph stores for a task that has not ended.
 _WAITING_CHANNELS = ("__error", "__interrupt", "__resume")
+_RENAMED = (
+    "this node's subgraph has not ended under another delegate; "
+    "when you resume a node, give its delegates the same names, and run those that had begun before any new one"
+)
 _tool_call: ContextVar[tuple["Task | None", str | None]] = ContextVar("rootfence_tool_call", default=(None, None))
 
 
@@ -61,6 +70,8 @@ class Task:
         """The slots of the task whose names it has, if that is another."""
         self.arrivals: Iterator[int] = earlier.arrivals if earlier else itertools.count()
         """The numbers that LangGraph would give to its graphs."""
+        self.call_places = itertools.count()
+        """It counts this attempt's calls of the functional API's tasks."""
         self._counts: dict[tuple[str, ...], Iterator[int]] = {}
         self._steps: dict[tuple[str, ...], Work] = {}
 
@@ -119,6 +130,8 @@ class Graph:
         self.thread = settings.get("thread_id")
         self.has_turns = not parent or own is True
         """Whether a later invocation may go on with its thread, and so with its carrier."""
+        self.reader = compiled.copy({"checkpointer": None}) if own is True else compiled
+        """It reads the very namespace that it is given. A graph with turns would drop a slot's number."""
         self.saver: Any = None if own is False else settings.get(_SAVER, own)
         self.is_saved = self.saver not in (None, True)
         # A call's own `configurable` replaces its task's, and LangGraph then takes the graph for no subgraph.
@@ -142,6 +155,7 @@ class Graph:
         self._first_ids: dict[str, str] = {}
         self._tasks: dict[tuple[str, int], Task] = {}
         self._latest: dict[str, Task] = {}
+        self.calls = Calls()
         self.old_tasks: set[str] = set()
         """Those that waited in a checkpoint of 0.6.0. Without a wrapper they had their caller's keys, and keep them."""
 
@@ -149,6 +163,9 @@ class Graph:
         self._is_readable = self.is_saved and self.thread is not None and bool(parent or _SCRATCHPAD not in settings)
         self.end = self._at("") if self._is_readable and not parent else None
         """The state that says, after the invocation, whether the thread can go on."""
+        self.turn = Turn(caller, str(self.thread), input) if self.end and not settings.get("checkpoint_id") else None
+        self.input = input
+        """It is None if a job's retry resumes the turn that it has asked for."""
 
         # A task's id comes from its checkpoint. If a crash lost that, the task would run again with other keys.
         settings = settings | {_GRAPH: self, "__pregel_durability": "sync" if self.is_saved else "async"}
@@ -163,14 +180,20 @@ class Graph:
         overruled = ("durability", "checkpoint_during") if self.is_saved else ()
         return {name: value for name, value in given.items() if name not in overruled}
 
-    def prepare(self) -> _Reads:
+    def prepare(self, options: dict[str, Any]) -> _Reads:
         """Find the graph's checkpoints and names, before it begins."""
         settings, namespace = self.config["configurable"], ""
         if not self._is_readable:
             return
+        if self.turn and self.end and self.turn.may_repeat and (saved := (yield "tuple", self.end)):
+            pauses = any(options.get(name) or getattr(self.reader, f"{name}_nodes") for name in _BREAKPOINTS)
+            is_at_breakpoint = pauses and bool((yield "state", self.end).tasks)
+            if self.turn.is_repeat(saved.checkpoint, is_at_breakpoint=is_at_breakpoint):
+                self.input = None
         if self._parent:
-            yield from self._take_slot(self._parent, settings)
-            namespace = "|".join(_numbered([self._parent.namespace], self._number()))
+            above = recast_checkpoint_ns(self._parent.namespace) if self.has_turns else self._parent.namespace
+            yield from self._take_slot(self._parent, above, settings)
+            namespace = "|".join(_numbered([above], self._number()))
         if self._prefix is None:
             checkpoint = settings.get("checkpoint_id") or settings.get("checkpoint_map", {}).get(namespace)
             yield from self._read_edits(self._at(namespace, checkpoint))
@@ -180,8 +203,14 @@ class Graph:
     def _number(self) -> int:
         return self.slot.number if self.slot else self._arrival
 
-    def _take_slot(self, task: Task, settings: dict[str, Any]) -> _Reads:
-        yield from self._load(task.slots, [task.namespace], MAX_GAP if settings.get(_RESUMING) else 0)
+    def _take_slot(self, task: Task, above: str, settings: dict[str, Any]) -> _Reads:
+        turn = digest(*task.place) if self.has_turns else ""
+        self._owner = turn + self._owner
+        yield from self._load(task.slots, [above], MAX_GAP if settings.get(_RESUMING) else 0, turn)
+        # A new delegate may be a renamed one, whose graph must go on, or a sibling, whose graph must begin.
+        for number in task.slots.passed_over(self._owner) if self.caller.is_delegate else ():
+            if (yield "state", self._at("|".join(_numbered([above], number)))).tasks:
+                raise Error("INVALID", _RENAMED)
         # A graph with turns finds those of earlier tasks by LangGraph's own number.
         lowest = self._arrival if self.has_turns else 0
         slot, is_retried = task.slots.take(self._owner, self._arrival, lowest, self._input)
@@ -200,15 +229,15 @@ class Graph:
         elif slot.first != slot.number:
             self._prefix = _numbered(names, slot.first)
 
-    def _load(self, slots: Slots, names: list[str], gap: int) -> _Reads:
+    def _load(self, slots: Slots, names: list[str], gap: int, turn: str = "") -> _Reads:
         for number in slots.unread(self._arrival, gap):
             if saved := (yield "tuple", self._at("|".join(_numbered(names, number)))):
-                slots.load(number, saved.checkpoint)
+                slots.load(number, saved.checkpoint, turn)
 
     def _read_edits(self, latest: RunnableConfig) -> _Reads:
         """An edit makes a checkpoint, in which the waiting tasks have new ids and a later step."""
         state = yield "state", latest
-        if state.tasks and (saved := (yield "tuple", latest)) and not mark_of(saved.checkpoint):
+        if state.tasks and (saved := (yield "tuple", latest)) and not mark_of(saved.checkpoint, "graph"):
             self.old_tasks = {task.id for task in state.tasks}
         step = (state.metadata or {}).get("step", 0) + 1
         waiting = _ids_of(state, step)
@@ -265,28 +294,33 @@ class Graph:
         attempt = namespace, settings["__pregel_runtime"].execution_info.node_attempt
         if known := self._tasks.get(attempt):
             return known
-        task = self._latest[namespace] = self._tasks.setdefault(attempt, self._begin(namespace, metadata))
+        task = self._latest[namespace] = self._tasks.setdefault(attempt, self._begin(settings, metadata))
         return task
 
-    def _begin(self, namespace: str, metadata: dict[str, Any]) -> Task:
+    def _begin(self, settings: dict[str, Any], metadata: dict[str, Any]) -> Task:
+        namespace = settings["checkpoint_ns"]
         earlier = self._latest.get(namespace)
-        *prefix, name = namespace.split("|")
-        if self.has_turns and self.slot and self.slot.number != self.slot.first:
-            # It has begun anew, under a namespace of LangGraph's making, and its agent must keep its carrier.
-            prefix = _numbered(prefix[:-1], self.slot.first)
         if "langgraph_path" not in metadata:
             # A call's own metadata has replaced the task's, and the caller's config may still have that.
             metadata = (var_child_runnable_config.get() or {}).get("metadata", {})
-        if metadata.get("langgraph_checkpoint_ns") != namespace:
+        is_own = metadata.get("langgraph_checkpoint_ns") == namespace
+        first, path = self.calls.first(settings, metadata) if is_own else (namespace, ())
+        *prefix, name = first.split("|")
+        if self.has_turns and self.slot and self.slot.number != self.slot.first:
+            # It has begun anew, under a namespace of LangGraph's making, and its agent must keep its carrier.
+            prefix = _numbered(prefix[:-1], self.slot.first)
+        if not is_own:
             return Task(self, namespace, [*prefix, name], earlier)
         node = metadata["langgraph_node"]
-        position = _position(metadata["langgraph_step"], node, metadata["langgraph_path"])
+        position = _position(metadata["langgraph_step"], node, path)
         if self._prefix is not None:
             prefix, name = self._prefix, f"{node}:{self._ordinal} {position}"
         if position in self._first_ids:
             name = f"{node}:{self._first_ids[position]}"
         task = Task(self, namespace, [*prefix, name], earlier)
-        task.is_edited = self._is_edited or (self._prefix is None and not namespace.endswith(name))
+        task.is_edited = (
+            self._is_edited or first != namespace or (self._prefix is None and not namespace.endswith(name))
+        )
         return task
 
     def _at(self, namespace: str, checkpoint: str | None = None) -> RunnableConfig:
@@ -359,6 +393,7 @@ _plain: dict[str, Any] = {
     "run": BaseTool.run,
     "arun": BaseTool.arun,
     "_parse_input": ToolNode._parse_input,
+    "__call__": _TaskFunction.__call__,
 }
 
 
@@ -367,14 +402,14 @@ def _stream(self: _Compiled, input: object, config: RunnableConfig | None = None
         yield from _plain["stream"](self, input, config, **options)
         return
     graph = Graph(caller, self, input, config)
-    reads = graph.prepare()
+    reads = graph.prepare(options)
     with suppress(StopIteration):
         what, at = next(reads)
         while True:
-            what, at = reads.send(self.get_state(at) if what == "state" else graph.saver.get_tuple(at))
+            what, at = reads.send(graph.reader.get_state(at) if what == "state" else graph.saver.get_tuple(at))
     graph.set_resumable(True)
     try:
-        yield from _plain["stream"](self, input, graph.config, **graph.options(options))
+        yield from _plain["stream"](self, graph.input, graph.config, **graph.options(options))
     except Exception:
         graph.close(has_failed=True)
         raise
@@ -388,13 +423,14 @@ async def _astream(
 ) -> AsyncIterator[object]:
     caller = entered_work()
     if graph := caller and Graph(caller, self, input, config):
-        reads = graph.prepare()
+        reads = graph.prepare(options)
         with suppress(StopIteration):
             what, at = next(reads)
             while True:
-                what, at = reads.send(await (self.aget_state(at) if what == "state" else graph.saver.aget_tuple(at)))
+                read = graph.reader.aget_state if what == "state" else graph.saver.aget_tuple
+                what, at = reads.send(await read(at))
         graph.set_resumable(True)
-        config, options = graph.config, graph.options(options)
+        input, config, options = graph.input, graph.config, graph.options(options)
     try:
         async with aclosing(_plain["astream"](self, input, config, **options)) as chunks:
             async for chunk in chunks:
@@ -411,7 +447,9 @@ async def _astream(
 
 def _first(self: PregelLoop, **options: Any) -> Any:
     if graph := self.config.get("configurable", {}).get(_GRAPH):
-        mark(self.checkpoint, graph.slot)
+        mark(self.checkpoint, "graph", *((graph.slot.owner, graph.slot.first) if graph.slot else ("top", 0)))
+        if graph.turn and (words := graph.turn.mark_after(self.checkpoint)):
+            mark(self.checkpoint, "turn", *words)
     return _plain["_first"](self, **options)
 
 
@@ -442,6 +480,12 @@ def _parse_input(self: ToolNode, *args: Any, **options: Any) -> Any:
     return parsed
 
 
+def _call(self: object, /, *args: Any, **options: Any) -> Any:
+    if task := _task_of(var_child_runnable_config.get()):
+        task.graph.calls.note(task.namespace, next(task.call_places))
+    return _plain["__call__"](self, *args, **options)
+
+
 locators.append(_locate)
 for _owner, _name, _wrapper in (
     (Pregel, "stream", _stream),
@@ -450,5 +494,6 @@ for _owner, _name, _wrapper in (
     (BaseTool, "run", _run),
     (BaseTool, "arun", _arun),
     (ToolNode, "_parse_input", _parse_input),
+    (_TaskFunction, "__call__", _call),
 ):
     setattr(_owner, _name, functools.wraps(_plain[_name])(_wrapper))

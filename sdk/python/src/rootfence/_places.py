@@ -9,6 +9,7 @@ import re
 import threading
 from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from json import dumps
 from typing import Literal, TypeVar
@@ -47,6 +48,11 @@ class Places:
         """It is told of each write and carrier, here or below. The loan of a token counts as a write."""
         self._order = shared or Order(step)
         self._counts: Counter[str] = Counter()
+        # By the name of its delegates, and then by request: the keys that those have left unsettled at their ends.
+        self._left: dict[str, dict[str, list[str]]] = {}
+        # If it is a delegate's, its share of those keys, and the writes that have taken one.
+        self._inherited: dict[str, list[str]] = {}
+        self._taken: dict[tuple[str, int], str] = {}
 
     def count(self, what: str) -> int:
         with self._order.lock:
@@ -116,6 +122,23 @@ class Places:
     def key(self, path: tuple[str, ...], number: int) -> str:
         """An API gets one key for siblings that send the same key and request, so the carrier's path is a part."""
         return digest(*path, self._order.id, number)
+
+    def follow(self, parent: "Places", name: str) -> None:
+        """A delegate that is tried again is another carrier, but the API must get a failed write's key again."""
+        self._inherited = parent._left.setdefault(name, self._inherited)
+
+    def key_of_write(self, path: tuple[str, ...], request: str, number: int) -> str:
+        if (request, number) not in self._taken:
+            with suppress(LookupError):
+                self._taken[request, number] = self._inherited[request].pop(0)
+        return self._taken.get((request, number)) or self.key(path, number)
+
+    def hand_over(self, path: tuple[str, ...]) -> None:
+        """Leave the keys of a delegate's unsettled writes to the next delegates of its name."""
+        with self._order.lock:
+            for request, kept in self._order.unsettled.items():
+                keys = [self._taken.get((request, number)) or self.key(path, number) for number, _ in kept]
+                self._inherited.setdefault(request, []).extend(keys)
 
     def _shared_number(self, what: str, place: str | int) -> int:
         slot = digest(self.step, what, place)

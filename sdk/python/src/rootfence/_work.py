@@ -49,6 +49,8 @@ class Work:
         """For adapters: its input may have changed, so a write that differs from an earlier attempt's is new."""
         self.scope: tuple[str, ...] = ()
         """For adapters: the step and the delegates that lead to it from a framework's task."""
+        self.is_delegate = False
+        """For adapters."""
         self._proxies = proxies
         self._diverged = False
 
@@ -81,7 +83,8 @@ class Work:
         """Run the block of a `with` or `async with` under a new carrier. By default it has its parent's rights."""
         ordinal = self.places.ordinal(name)
         work = self.child(self.places.name(name, ordinal), services, allow)
-        work.scope = (*self.scope, f"{name} {ordinal}")
+        work.scope, work.is_delegate = (*self.scope, f"{name} {ordinal}"), True
+        work.places.follow(self.places, name)
         return Whole(work)
 
     # The rest is for adapters.
@@ -185,16 +188,19 @@ class Work:
         settled, answered = False, threading.Event()
         earlier = self.places.take_turn(answered)
         tried: list[int] = []
+        own_key = self.places.key_of_write(self.branch.path, request, number)
 
-        def send_at(number: int) -> T:
-            tried.append(number)
-            return self.branch.use(lambda token: send(token, self.places.key(self.branch.path, number)))
+        def send_at(place: int) -> T:
+            tried.append(place)
+            key = own_key if place == number else self.places.key(self.branch.path, place)
+            return self.branch.use(lambda token: send(token, key))
 
         def call() -> T:
             nonlocal settled
             # A model that is asked anew may move a write, which must not be out before an earlier one's KEY_REUSED.
+            # Any attempt may be a retry: a job that its parent adds again bears no trace of its first copy.
             # An edit may move one to a free place, which the writes before it must fill first.
-            in_turn = self.is_edited or (self.branch.tree.is_retry and self.places.shared)
+            in_turn = self.is_edited or self.places.shared
             if in_turn and earlier:
                 earlier.wait()
             if in_turn and service in self.places.caught_up:
@@ -269,5 +275,7 @@ class Whole:
 
     def _leave(self, error: BaseException | None) -> None:
         self._stack.close()
+        if self._work.is_delegate:
+            self._work.places.hand_over(self._work.branch.path)
         if isinstance(error, Exception):
             self._work.branch.raise_if_ended()

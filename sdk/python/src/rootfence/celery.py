@@ -76,7 +76,6 @@ class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
             return super().__call__(*args, **kwargs)
         work = self._work(self._open(_sealed(request)))
         work.is_edited = _is_edited(request)
-        work.branch.tree.is_retry = bool(request.retries or (request.delivery_info or {}).get("redelivered"))
         request.headers[_OWNER] = _owner(self.name, request.as_execution_options())
         # The task may change what it was given, and a suspension must send it again as it came.
         first = {} if request.is_eager else deepcopy({name: request.get(name) for name in _MUTABLE})
@@ -251,7 +250,7 @@ def _pass_over_plain_task(name: str, options: dict[str, Any]) -> None:
 
 def _passing_over(send_task: Callable[..., Any]) -> Callable[..., Any]:
     @wraps(send_task)
-    def send(app: Celery, name: str, *args: Any, **options: Any) -> Any:
+    def send(app: Celery, /, name: str, *args: Any, **options: Any) -> Any:
         _pass_over_plain_task(name, options)
         return send_task(app, name, *args, **options)
 
