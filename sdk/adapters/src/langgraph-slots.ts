@@ -65,6 +65,11 @@ export class Slots {
     return this.#taken.get(owner) ?? own[0] ?? this.#adopt(owner, arrival);
   }
 
+  /** If an edit has led the owner back to this slot, returns the one in which it had begun anew. */
+  retryOf({ owner, number }: Slot): Slot | undefined {
+    return this.#latest((slot) => slot.owner === owner && slot.number > number);
+  }
+
   /** Returns the slot in which the owner goes on, or else a new one, whose number is at least `lowest`. */
   take(owner: string, arrival: number, lowest: number, input: unknown): { slot: Slot; isRetried: boolean } {
     const last = this.find(owner, arrival);

@@ -14,6 +14,7 @@ import { ToolNode } from "@langchain/langgraph/prebuilt";
 import { Pregel } from "@langchain/langgraph/pregel";
 import { ambient, current, maxHeldBack, RootfenceError, type Work } from "rootfence";
 import { Calls } from "./langgraph-calls.js";
+import { firstIds, idsOf, idsToRepeat, isEdit, nextStep, positionOf } from "./langgraph-history.js";
 import { editingAs, isEditedAs, type Marks, marking, markOf } from "./langgraph-marks.js";
 import { maxGap, type Slot, Slots, snapshot } from "./langgraph-slots.js";
 import { Turn } from "./langgraph-turns.js";
@@ -143,7 +144,8 @@ export class Graph {
   /** Which of its caller's graphs it is, if no task or checkpoint tells. */
   readonly #ordinal: number;
   /** By position, the id of the first task that stood there. */
-  readonly #firstIds = new Map<string, string>();
+  #firstIds = new Map<string, string>();
+  #toRepeat = new Map<string, string[]>();
   readonly #tasks = new Map<string, Task>();
   readonly #calls = new Calls();
   readonly #parent: Graph | undefined;
@@ -188,7 +190,7 @@ export class Graph {
     const namespace = parent ? graph.#namespaceUnder(parent, subgraphCounter) : "";
     // Under a task of a graph that began outside the run, the thread's state is that graph's.
     const isReadable = graph.isSaved && graph.#thread !== undefined && (parent || !__pregel_scratchpad);
-    if (isReadable && graph.#prefix) await graph.#readFirstAttempt(compiled, graph.#prefix.join("|"));
+    if (isReadable && graph.#prefix) graph.#firstIds = firstIds(await graph.#history(compiled, graph.#prefix));
     else if (isReadable) await graph.#readEdits(compiled, namespace, checkpoint_id ?? checkpoint_map?.[namespace]);
 
     const holdsRun = isReadable && !parent;
@@ -271,6 +273,11 @@ export class Graph {
       const first = firstSlots.find(owner, arrival)?.first;
       this.#prefix = first === undefined ? [...task.names, `graph ${owner}`] : numbered(task.names, first);
     } else if (slot.first !== slot.number) this.#prefix = numbered(task.names, slot.first);
+    const retry = this.#prefix ? undefined : slots.retryOf(slot);
+    if (retry) {
+      const history = ({ number }: Slot) => this.#history(compiled, numbered(task.names, number));
+      this.#toRepeat = idsToRepeat(await history(slot), await history(retry));
+    }
     return isRetried;
   }
 
@@ -344,6 +351,9 @@ export class Graph {
     const { number = 0, first = 0 } = this.#slot ?? {};
     const above = number === first ? actual.slice(0, -1) : numbered(actual.slice(0, -2), first);
     const position = positionOf(metadata.langgraph_step, metadata.langgraph_node, identity.path);
+    const place = positionOf(0, metadata.langgraph_node, identity.path);
+    const repeated = this.#tasks.has(namespace) ? undefined : this.#toRepeat.get(place)?.shift();
+    if (repeated) this.#firstIds.set(position, repeated);
     const id = this.#firstIds.get(position) ?? (this.#prefix && `${this.#ordinal} ${position}`);
     const own = id ? [`${metadata.langgraph_node}:${id}`] : actual.slice(-1);
     const task = new Task(this, namespace, [...(this.#prefix ?? above), ...own], this.#tasks.get(namespace));
@@ -372,12 +382,12 @@ export class Graph {
   /** An edit makes a checkpoint, in which the waiting tasks have new ids and a later step. */
   async #readEdits(compiled: Compiled, namespace: string, checkpoint?: string): Promise<void> {
     let state = await this.#state(compiled, namespace, checkpoint);
-    const step = Number(state.metadata?.step) + 1;
+    const step = nextStep(state);
     const saved = state.tasks.length > 0 ? await this.#saved(namespace, checkpoint) : undefined;
     if (saved && markOf(saved.checkpoint, "graph").length === 0)
       for (const { id } of state.tasks) this.#oldTasks.add(id);
     let waiting = idsOf(state, step);
-    while (state.parentConfig && ["update", "fork"].includes(String(state.metadata?.source))) {
+    while (state.parentConfig && isEdit(state)) {
       const edit = state.metadata;
       state = await this.#state(compiled, namespace, state.parentConfig.configurable?.checkpoint_id);
       // An edit in a node's name ends that node's task.
@@ -395,13 +405,15 @@ export class Graph {
     return tasks.every(({ id }) => writes.some(([task, channel]) => task === id && !waitingChannels.test(channel)));
   }
 
-  async #readFirstAttempt(compiled: Compiled, namespace: string): Promise<void> {
+  async #history(compiled: Compiled, names: string[]): Promise<StateSnapshot[]> {
+    const states: StateSnapshot[] = [];
     let checkpoint: string | undefined;
     do {
-      const state = await this.#state(compiled, namespace, checkpoint);
-      for (const [position, id] of idsOf(state, Number(state.metadata?.step) + 1)) this.#firstIds.set(position, id);
+      const state = await this.#state(compiled, names.join("|"), checkpoint);
+      states.push(state);
       checkpoint = state.parentConfig?.configurable?.checkpoint_id;
     } while (checkpoint);
+    return states.reverse();
   }
 
   async #saved(checkpoint_ns: string, checkpoint_id?: string) {
@@ -422,14 +434,6 @@ function hash(text: string): string {
 
 function numbered(names: string[], number: number): string[] {
   return number > 0 ? [...names, String(number)] : names;
-}
-
-function idsOf({ tasks }: StateSnapshot, step: number): Map<string, string> {
-  return new Map(tasks.map(({ id, name, path }) => [positionOf(step, name, path), id]));
-}
-
-function positionOf(step: unknown, node: unknown, path: unknown): string {
-  return JSON.stringify([step, node, ...[path].flat().filter((part) => typeof part !== "boolean")]);
 }
 
 const plain = Pregel.prototype._streamIterator;

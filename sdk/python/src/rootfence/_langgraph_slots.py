@@ -82,6 +82,14 @@ class Slots:
             own = [slot for slot in self._slots.values() if slot.owner == owner]
             return max(own, key=lambda slot: slot.recency) if own else self._adopt(owner, arrival)
 
+    def retry_of(self, slot: Slot) -> Slot | None:
+        """If an edit has led the owner back to this slot, return the one in which it had begun anew."""
+        with self._lock:
+            later = [
+                other for other in self._slots.values() if other.owner == slot.owner and other.number > slot.number
+            ]
+            return max(later, key=lambda other: other.number, default=None)
+
     def take(self, owner: str, arrival: int, lowest: int, input: object) -> tuple[Slot, bool]:
         """Return the slot in which the owner goes on, or a new one from `lowest` up, and whether a retry resumes it."""
         with self._lock:

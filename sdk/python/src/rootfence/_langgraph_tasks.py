@@ -8,10 +8,9 @@ import dataclasses
 import functools
 import itertools
 from collections import deque
-from collections.abc import AsyncIterator, Generator, Iterator, Sequence
+from collections.abc import AsyncIterator, Generator, Iterator
 from contextlib import aclosing, contextmanager, suppress
 from contextvars import ContextVar
-from json import dumps
 from typing import Any, Literal
 
 from langchain_core.runnables import RunnableConfig
@@ -28,6 +27,7 @@ from ._ambient import current, entered_work, locators
 from ._branch import MAX_HELD_BACK, Branch
 from ._errors import Error
 from ._langgraph_calls import Calls
+from ._langgraph_history import first_ids, ids_of, ids_to_repeat, is_edit, next_step, position_of
 from ._langgraph_marks import mark, mark_of
 from ._langgraph_slots import MAX_GAP, Slot, Slots, snapshot
 from ._langgraph_turns import Turn
@@ -36,7 +36,8 @@ from ._threads import in_thread
 from ._work import Work
 
 _Compiled = Pregel[Any, Any, Any, Any]
-_Reads = Generator[tuple[Literal["state", "tuple"], RunnableConfig], Any, None]
+_Read = tuple[Literal["state", "tuple"], RunnableConfig]
+_Reads = Generator[_Read, Any, None]
 """It yields what it needs from the checkpointer, so that it serves both `stream` and `astream`."""
 _BREAKPOINTS = ("interrupt_before", "interrupt_after")
 _GRAPH = "__rootfence_graph"
@@ -153,6 +154,7 @@ class Graph:
         self._ordinal = 0 if starter or self.is_saved else caller.places.count("graph")
         # By position, the id of the first task that stood there.
         self._first_ids: dict[str, str] = {}
+        self._to_repeat: dict[str, deque[str]] = {}
         self._tasks: dict[tuple[str, int], Task] = {}
         self._latest: dict[str, Task] = {}
         self.calls = Calls()
@@ -198,7 +200,7 @@ class Graph:
             checkpoint = settings.get("checkpoint_id") or settings.get("checkpoint_map", {}).get(namespace)
             yield from self._read_edits(self._at(namespace, checkpoint))
         else:
-            yield from self._read_first_attempt(self._at("|".join(self._prefix)))
+            self._first_ids = first_ids((yield from self._history(self._prefix)))
 
     def _number(self) -> int:
         return self.slot.number if self.slot else self._arrival
@@ -228,6 +230,9 @@ class Graph:
             self._prefix = _numbered(names, first.first) if first else [*names, f"graph {self._owner}"]
         elif slot.first != slot.number:
             self._prefix = _numbered(names, slot.first)
+        elif retry := task.slots.retry_of(slot):
+            own = yield from self._history(_numbered(names, slot.number))
+            self._to_repeat = ids_to_repeat(own, (yield from self._history(_numbered(names, retry.number))))
 
     def _load(self, slots: Slots, names: list[str], gap: int, turn: str = "") -> _Reads:
         for number in slots.unread(self._arrival, gap):
@@ -239,9 +244,9 @@ class Graph:
         state = yield "state", latest
         if state.tasks and (saved := (yield "tuple", latest)) and not mark_of(saved.checkpoint, "graph"):
             self.old_tasks = {task.id for task in state.tasks}
-        step = (state.metadata or {}).get("step", 0) + 1
-        waiting = _ids_of(state, step)
-        while (earlier := self._before(state)) and (state.metadata or {}).get("source") in ("update", "fork"):
+        step = next_step(state)
+        waiting = ids_of(state, step)
+        while (earlier := self._before(state)) and is_edit(state):
             state, saved = (yield "state", earlier), (yield "tuple", earlier)
             # A task that has only been given a resume value has a result too, so only its stored writes tell.
             writes = (saved.pending_writes if saved else None) or []
@@ -249,14 +254,14 @@ class Graph:
             if all(task.id in ended for task in state.tasks):
                 # That step was over, so the tasks of a fork or of a loop's next round are other tasks.
                 return
-            waiting = {position: id for position, id in _ids_of(state, step).items() if position in waiting}
+            waiting = {position: id for position, id in ids_of(state, step).items() if position in waiting}
             self._first_ids |= waiting
 
-    def _read_first_attempt(self, latest: RunnableConfig | None) -> _Reads:
-        while latest:
-            state = yield "state", latest
-            self._first_ids |= _ids_of(state, (state.metadata or {}).get("step", 0) + 1)
-            latest = self._before(state)
+    def _history(self, names: list[str]) -> Generator[_Read, Any, list[StateSnapshot]]:
+        states = [(yield "state", self._at("|".join(names)))]
+        while earlier := self._before(states[-1]):
+            states.append((yield "state", earlier))
+        return states[::-1]
 
     def _before(self, state: StateSnapshot) -> RunnableConfig | None:
         earlier = state.parent_config["configurable"] if state.parent_config else None
@@ -312,7 +317,9 @@ class Graph:
         if not is_own:
             return Task(self, namespace, [*prefix, name], earlier)
         node = metadata["langgraph_node"]
-        position = _position(metadata["langgraph_step"], node, path)
+        position = position_of(metadata["langgraph_step"], node, path)
+        if not earlier and (ids := self._to_repeat.get(position_of(0, node, path))):
+            self._first_ids[position] = ids.popleft()
         if self._prefix is not None:
             prefix, name = self._prefix, f"{node}:{self._ordinal} {position}"
         if position in self._first_ids:
@@ -376,14 +383,6 @@ def _locate(work: Work) -> Work:
 
 def _numbered(names: list[str], number: int) -> list[str]:
     return [*names, str(number)] if number else names
-
-
-def _ids_of(state: StateSnapshot, step: int) -> dict[str, str]:
-    return {_position(step, task.name, task.path): task.id for task in state.tasks}
-
-
-def _position(step: int, node: str, path: Sequence[object]) -> str:
-    return dumps([step, node, *(part for part in path if not isinstance(part, bool))])
 
 
 _plain: dict[str, Any] = {
