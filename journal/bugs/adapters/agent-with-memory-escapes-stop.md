@@ -1,6 +1,6 @@
 # A stopped agent with a checkpointer of its own got a new carrier in a retry
 
-Status: fixed in part.
+Status: fixed.
 
 Found by the fixer of the adapters, who ran the cases of [the slots](../../slots-for-subgraphs.md) with `checkpointer: true`. In both languages the agent ordered after its stop was acknowledged.
 
@@ -8,9 +8,9 @@ Found by the fixer of the adapters, who ran the cases of [the slots](../../slots
 
 **Fix.** Its names have the number of its first slot.
 
-**Cost.** None.
+A resumption also found these graphs by their order, so one that skipped or reordered them gave them each other's checkpoints and new carriers. Their checkpoints now record an owner too.
+A later turn has another tool call, and may have another delegate's name, so an owner counts only for the task that wrote it. Between turns the order still finds an agent's memory, as in plain LangGraph.
 
-**Open.** A resumption still finds these graphs by their order, as plain LangGraph and 0.6.0 do. If it skips or reorders them, they get each other's checkpoints and new carriers, which a stop does not cover.
-Owners in their checkpoints were considered and not built. A later turn has another tool call, and may have another delegate's name, so the agent would lose its memory.
+**Cost.** Such a graph reads its node's stored slots at its start.
 
-**Test.** `test/cases/adapters/agent-with-memory-escapes-stop.py`. `agents-with-memory-go-by-order.py` shows what is open.
+**Test.** `test/cases/adapters/agent-with-memory-escapes-stop.py` and `agents-with-memory-go-by-order.py`.

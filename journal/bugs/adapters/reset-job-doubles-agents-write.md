@@ -1,6 +1,6 @@
 # A BullMQ job that is retried with `resetAttemptsStarted` doubles its agent's write
 
-Status: fixed in part.
+Status: fixed.
 
 **Found by** a tester of the BullMQ adapter. A job's model failed after an order of tea. The job was retried with `job.retry("failed", { resetAttemptsStarted: true })`, and the model now asked for milk and tea at once. The job failed with `KEY_REUSED`, but the API had got tea twice. Without the reset it got tea once.
 docs/guides/queues.md promises that a retried agent's writes are sent one at a time, and that a retry repeats no effect.
@@ -9,8 +9,10 @@ docs/guides/queues.md promises that a retried agent's writes are sent one at a t
 
 The SDK of 0.6.0 doubles the write in every retry of an agent.
 
-**Fix.** Any trace of an earlier attempt makes a job a retry: one of the three counts, or a stored stack trace, which outlasts a reset of both counts of attempts.
+**Fix.** The adapters no longer ask whether an attempt is a retry. An agent in a job always sends its writes one at a time, until one is new.
 
-**What stays open.** If both counts are reset on a job that has no stack trace, BullMQ keeps no sign of the earlier attempt. The adapter would have to store its own, which was not tried. test/cases/adapters/traceless-retry-doubles-agents-write.py shows it.
+**Failed attempt.** The first fix took any count or stack trace for a retry. But a job can be reset without a trace, and a job that its parent adds again has none.
 
-**Test.** [The case](../../../test/cases/adapters/reset-job-doubles-agents-write.py).
+**Cost.** In a first attempt too, an agent's other writes wait for the answer to its first write to each service, while their timeouts run. This was not measured.
+
+**Test.** [The case](../../../test/cases/adapters/reset-job-doubles-agents-write.py), and `traceless-retry-doubles-agents-write.py`.

@@ -21,5 +21,6 @@ Status: fixed in part.
 **Cost.** None.
 
 **Open.** A subgraph that has written, or that an earlier process began, still resumes with its bad answer. A new beginning would silently repeat an agent's writes, and any write with a timestamp, as 0.6.0 did. That is worse than this loud failure.
+A mark for "has written" in the checkpoints was considered and not built. A node that writes and then waits saves no checkpoint after its write, so the mark's absence would prove nothing.
 
 **Test.** `test/cases/adapters/retried-subgraph-keeps-its-bad-answer.py`. `subgraph-that-wrote-keeps-its-bad-answer.py` shows what is open.

@@ -13,6 +13,6 @@ The tests `jobs.test.ts` and `test_jobs.py` show both.
 Likewise a different write at a used place may be a new one, or the old one with a new timestamp. Any other retry can still double a write that it sends side by side with a refused one.
 Nor can the skip become a refusal. A job that writes, saves its data, fails and then runs from its start is right, and its retry makes the same calls as the job that skips. Only the meaning of the saved data differs.
 
-**Cost.** A retried agent's writes with derived keys overlap only [after its first new one](retried-agents-writes-wait-in-turn.md).
+**Cost.** In a job, an agent's writes with derived keys overlap only [after its first new one](retried-agents-writes-wait-in-turn.md).
 
 **Test.** `test/cases/adapters/retry-shifts-keys.py`.

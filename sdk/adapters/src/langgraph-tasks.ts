@@ -16,7 +16,7 @@ import { ambient, current, maxHeldBack, RootfenceError, type Work } from "rootfe
 import { Calls } from "./langgraph-calls.js";
 import { firstIds, idsOf, idsToRepeat, isEdit, nextStep, positionOf } from "./langgraph-history.js";
 import { editingAs, isEditedAs, type Marks, marking, markOf } from "./langgraph-marks.js";
-import { maxGap, type Slot, Slots, snapshot } from "./langgraph-slots.js";
+import { maxGap, type Slot, Slots, snapshot, textOf } from "./langgraph-slots.js";
 import { Turn } from "./langgraph-turns.js";
 import { within } from "./within.js";
 
@@ -26,9 +26,6 @@ type Options = NonNullable<Parameters<Compiled["_streamIterator"]>[1]>;
 const graphKey = "__rootfence_graph";
 /** What LangGraph stores for a task that has not ended. */
 const waitingChannels = /^__(error|interrupt|resume)/;
-const renamed =
-  "this node's subgraph has not ended under another delegate; " +
-  "when you resume a node, give its delegates the same names, and run those that had begun before any new one";
 /** By the step that a task got without a wrapper, the work that started its graph. */
 const callers = new WeakMap<Work, Work>();
 /** The call that a ToolNode is running. An agent's own metadata hides that call's id. */
@@ -186,7 +183,7 @@ export class Graph {
     const graph = new Graph(compiled, config, start);
     const isRetried =
       start && graph.isSaved && (await graph.#takeSlot(compiled, start, snapshot(input), __pregel_resuming));
-    const { number: subgraphCounter = start?.arrival ?? 0, owner = "", first = 0 } = graph.#slot ?? {};
+    const { number: subgraphCounter = start?.arrival ?? 0, owner = "", first = 0, signature } = graph.#slot ?? {};
     const namespace = parent ? graph.#namespaceUnder(parent, subgraphCounter) : "";
     // Under a task of a graph that began outside the run, the thread's state is that graph's.
     const isReadable = graph.isSaved && graph.#thread !== undefined && (parent || !__pregel_scratchpad);
@@ -195,7 +192,11 @@ export class Graph {
 
     const holdsRun = isReadable && !parent;
     const turn = holdsRun && !checkpoint_id ? await graph.#takeTurn(compiled, input, options) : { input, marks: {} };
-    const mark = { ...turn.marks, graph: graph.#slot ? [owner, first] : ["top", 0] };
+    const mark = {
+      ...turn.marks,
+      ...(signature && { signature: [signature] }),
+      graph: graph.#slot ? [owner, first] : ["top", 0],
+    };
     const saver = graph.isSaved && {
       __pregel_checkpointer: marking(graph.#saver as BaseCheckpointSaver, mark),
     };
@@ -257,14 +258,14 @@ export class Graph {
     const under = (names: string[]) => async (number: number) =>
       (await this.#saved(numbered(names, number).join("|")))?.checkpoint;
     await slots.load(under([this.#namespaceUnder(task, 0)]), arrival, isResuming ? maxGap : 0, turn);
-    // A new delegate may be a renamed one, whose graph must go on, or a sibling, whose graph must begin.
-    for (const number of this.#caller.isDelegate ? slots.passedOver(owner) : []) {
-      const { tasks } = await this.#state(compiled, this.#namespaceUnder(task, number));
-      if (tasks.length > 0) throw new RootfenceError("INVALID", renamed);
-    }
+    const signature = this.#caller.isDelegate ? hash(`${Object.keys(compiled.nodes)} ${textOf(input)}`) : "";
+    const mayBeOwn = async (other: Slot) =>
+      other.signature === signature ||
+      (await this.#state(compiled, this.#namespaceUnder(task, other.number))).tasks.length > 0;
+    if (signature) await slots.awaitSiblings(owner, mayBeOwn, this.#signal);
     // A graph with turns finds those of earlier tasks by LangGraph's own number.
     const { slot, isRetried } = slots.take(owner, arrival, this.#hasTurns ? arrival : 0, input);
-    this.#slot = slot;
+    this.#slot = Object.assign(slot, { signature });
     this.#isEdited ||= slot.first !== slot.number;
     slot.hasActed ||= this.#hasTurns;
     if (this.#hasTurns) return isRetried;

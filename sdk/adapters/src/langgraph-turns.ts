@@ -1,13 +1,10 @@
 // Tells a job's retry from a thread's next turn.
 // A retry that gave a thread its input again would take a new turn, with new keys. So a job's first invocation of a
 // thread marks the checkpoints with a digest of the job and the input, and a later invocation marks that it has followed.
-import { inspect } from "node:util";
 import { type Checkpoint, isCommand } from "@langchain/langgraph";
 import { RootfenceError, type Work } from "rootfence";
 import { type Marks, markOf } from "./langgraph-marks.js";
-import { snapshot } from "./langgraph-slots.js";
-
-const whole = { depth: 8, maxArrayLength: null, maxStringLength: null };
+import { snapshot, textOf } from "./langgraph-slots.js";
 
 /** One invocation of an outermost graph that has checkpoints. */
 export class Turn {
@@ -18,7 +15,7 @@ export class Turn {
   constructor(caller: Work, thread: string, input: unknown) {
     this.#isFirst = caller.places.count(`turn ${thread}`) === 1;
     this.#hasInput = input !== null && input !== undefined && !isCommand(input);
-    if (this.#isFirst && this.#hasInput) this.#id = caller.idInJob(() => inspect(snapshot(input), whole));
+    if (this.#isFirst && this.#hasInput) this.#id = caller.idInJob(() => textOf(snapshot(input)));
   }
 
   /** Returns whether an earlier attempt has begun this turn. It throws if a resumption cannot stand for the turn. */

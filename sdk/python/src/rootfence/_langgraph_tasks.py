@@ -4,9 +4,11 @@ LangGraph has no hook at the start of a graph or a tool, so importing this wraps
 they do as before.
 """
 
+import asyncio
 import dataclasses
 import functools
 import itertools
+import time
 from collections import deque
 from collections.abc import AsyncIterator, Generator, Iterator
 from contextlib import aclosing, contextmanager, suppress
@@ -29,27 +31,24 @@ from ._errors import Error
 from ._langgraph_calls import Calls
 from ._langgraph_history import first_ids, ids_of, ids_to_repeat, is_edit, next_step, position_of
 from ._langgraph_marks import mark, mark_of
-from ._langgraph_slots import MAX_GAP, Slot, Slots, snapshot
+from ._langgraph_slots import MAX_GAP, RENAMED, SIBLINGS_PATIENCE, Slot, Slots, snapshot
 from ._langgraph_turns import Turn
 from ._places import digest
 from ._threads import in_thread
 from ._work import Work
 
 _Compiled = Pregel[Any, Any, Any, Any]
-_Read = tuple[Literal["state", "tuple"], RunnableConfig]
+_Read = tuple[Literal["state", "tuple", "pause"], RunnableConfig]
 _Reads = Generator[_Read, Any, None]
 """It yields what it needs from the checkpointer, so that it serves both `stream` and `astream`."""
 _BREAKPOINTS = ("interrupt_before", "interrupt_after")
 _GRAPH = "__rootfence_graph"
+_PAUSE = 0.05
 _RESUMING = "__pregel_resuming"
 _SAVER = "__pregel_checkpointer"
 _SCRATCHPAD = "__pregel_scratchpad"
 # What LangGraph stores for a task that has not ended.
 _WAITING_CHANNELS = ("__error", "__interrupt", "__resume")
-_RENAMED = (
-    "this node's subgraph has not ended under another delegate; "
-    "when you resume a node, give its delegates the same names, and run those that had begun before any new one"
-)
 _tool_call: ContextVar[tuple["Task | None", str | None]] = ContextVar("rootfence_tool_call", default=(None, None))
 
 
@@ -209,16 +208,15 @@ class Graph:
         turn = digest(*task.place) if self.has_turns else ""
         self._owner = turn + self._owner
         yield from self._load(task.slots, [above], MAX_GAP if settings.get(_RESUMING) else 0, turn)
-        # A new delegate may be a renamed one, whose graph must go on, or a sibling, whose graph must begin.
-        for number in task.slots.passed_over(self._owner) if self.caller.is_delegate else ():
-            if (yield "state", self._at("|".join(_numbered([above], number)))).tasks:
-                raise Error("INVALID", _RENAMED)
+        signature = digest(*self.reader.nodes, repr(self._input)) if self.caller.is_delegate else ""
+        if signature:
+            yield from self._await_siblings(task.slots, above, signature)
         # A graph with turns finds those of earlier tasks by LangGraph's own number.
         lowest = self._arrival if self.has_turns else 0
         slot, is_retried = task.slots.take(self._owner, self._arrival, lowest, self._input)
         if is_retried:
             settings[_RESUMING] = True
-        self.slot = slot
+        self.slot, slot.signature = slot, signature
         self.slots.append(slot)
         self._is_edited |= slot.first != slot.number
         names = task.place[1:]
@@ -233,6 +231,17 @@ class Graph:
         elif retry := task.slots.retry_of(slot):
             own = yield from self._history(_numbered(names, slot.number))
             self._to_repeat = ids_to_repeat(own, (yield from self._history(_numbered(names, retry.number))))
+
+    def _await_siblings(self, slots: Slots, above: str, signature: str) -> _Reads:
+        """A new delegate may be a renamed one, whose graph must not begin again. Only the old name's return tells."""
+        deadline = time.monotonic() + SIBLINGS_PATIENCE
+        for other in slots.passed_over(self._owner):
+            at = self._at("|".join(_numbered([above], other.number)))
+            may_be_own = other.signature == signature or (yield "state", at).tasks
+            while may_be_own and other in slots.passed_over(self._owner):
+                if time.monotonic() > deadline:
+                    raise Error("INVALID", RENAMED)
+                yield "pause", at
 
     def _load(self, slots: Slots, names: list[str], gap: int, turn: str = "") -> _Reads:
         for number in slots.unread(self._arrival, gap):
@@ -405,7 +414,11 @@ def _stream(self: _Compiled, input: object, config: RunnableConfig | None = None
     with suppress(StopIteration):
         what, at = next(reads)
         while True:
-            what, at = reads.send(graph.reader.get_state(at) if what == "state" else graph.saver.get_tuple(at))
+            if what == "pause":
+                time.sleep(_PAUSE)
+                what, at = next(reads)
+            else:
+                what, at = reads.send(graph.reader.get_state(at) if what == "state" else graph.saver.get_tuple(at))
     graph.set_resumable(True)
     try:
         yield from _plain["stream"](self, graph.input, graph.config, **graph.options(options))
@@ -427,7 +440,7 @@ async def _astream(
             what, at = next(reads)
             while True:
                 read = graph.reader.aget_state if what == "state" else graph.saver.aget_tuple
-                what, at = reads.send(await read(at))
+                what, at = reads.send(await (asyncio.sleep(_PAUSE) if what == "pause" else read(at)))
         graph.set_resumable(True)
         input, config, options = graph.input, graph.config, graph.options(options)
     try:
@@ -447,6 +460,8 @@ async def _astream(
 def _first(self: PregelLoop, **options: Any) -> Any:
     if graph := self.config.get("configurable", {}).get(_GRAPH):
         mark(self.checkpoint, "graph", *((graph.slot.owner, graph.slot.first) if graph.slot else ("top", 0)))
+        if graph.slot and graph.slot.signature:
+            mark(self.checkpoint, "signature", graph.slot.signature)
         if graph.turn and (words := graph.turn.mark_after(self.checkpoint)):
             mark(self.checkpoint, "turn", *words)
     return _plain["_first"](self, **options)
