@@ -26,7 +26,9 @@ func Act(ctx context.Context, upstream guard.Upstream) error {
 	}
 	d.calledAct, d.stepBeforeAct = true, new(*d.steps.completed)
 	if d.permit != nil {
-		return d.actUnderPermit(ctx, upstream)
+		err := d.actUnderPermit(ctx, upstream)
+		d.lastRun.Store(err == nil)
+		return err
 	}
 	// If the worker recovers from the upstream's panic, this stands.
 	d.end = ending{err: errPanicked}

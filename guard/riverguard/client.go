@@ -21,13 +21,14 @@ func NewClient[TTx any](
 		return nil, err
 	}
 	all, fenced := fenceSet(slices.Clone(fences)), *config
+	rows := func() table { return table{driver.GetExecutor(), fenced.Schema} }
 	// River runs its plugins first to last, and then its middleware.
-	fenced.Plugins = slices.Concat(
-		[]rivertype.Plugin{&working{fences: all}}, config.Plugins, []rivertype.Plugin{&inserting{fences: all}})
+	fenced.Plugins = slices.Concat([]rivertype.Plugin{&working{fences: all, rows: rows}},
+		config.Plugins, []rivertype.Plugin{&inserting{fences: all}})
 	if workers != nil {
 		fenced.Workers = workers.wrapped
 	}
-	return river.NewClient(driver, &fenced)
+	return river.NewClient(withPilot(driver), &fenced)
 }
 
 // checkConfig refuses the code that River would run for a job outside its fence.
@@ -81,6 +82,7 @@ type working struct {
 	river.PluginDefaults
 
 	fences fenceSet
+	rows   func() table
 }
 
 func (w *working) Work(ctx context.Context, job *rivertype.JobRow, work func(context.Context) error) error {
@@ -95,7 +97,11 @@ func (w *working) Work(ctx context.Context, job *rivertype.JobRow, work func(con
 	if fence == nil {
 		return own.around(work)(ctx)
 	}
-	return fence.work(ctx, job, markingUnreadable(own.decode, own.around(work)))
+	d, verdict := fence.deliver(ctx, job)
+	if d != nil {
+		verdict = d.work(ctx, markingUnreadable(own.decode, own.around(work)))
+	}
+	return fence.orHeir(ctx, w.rows(), job, d, verdict)
 }
 
 // inserting gives jobs their carriers.
@@ -113,12 +119,13 @@ func (i *inserting) InsertMany(ctx context.Context, jobs []*rivertype.JobInsertP
 			return nil, err
 		}
 	}
+	unique := uniqueJobs{}
 	for _, fence := range i.fences {
-		if err := fence.attachCarriers(ctx, jobs); err != nil {
+		if err := fence.attachCarriers(ctx, jobs, unique); err != nil {
 			return nil, err
 		}
 	}
-	results, err := insert(ctx)
+	results, err := insert(context.WithValue(ctx, uniqueJobsKey{}, unique))
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -38,4 +39,49 @@ func afterRefusedInsert(err error) error {
 		return refusedFor(r, err)
 	}
 	return err
+}
+
+// lateSpawn describes a carrier that is spawned when its job's turn comes.
+type lateSpawn struct {
+	Name string `json:"name"`
+	Kind string `json:"kind"`
+}
+
+// spawnsLater reports whether an insert goes on although the cluster has refused it for now. That is so for the
+// follow-up of a worker that will never run again, and so could never repeat the insert.
+func (f *Fence) spawnsLater(ctx context.Context, refusal error) bool {
+	d, ok := ctx.Value(deliveryKey{}).(*delivery)
+	if !ok || refusal == nil || !d.lastRun.Load() || d.service != f.Service || ctx.Err() != nil {
+		return false
+	}
+	p, _ := ctx.Value(parentKey{}).(parent)
+	r := reason.Of(refusal)
+	return p.token == Token(ctx) && (r.Temporary() || r.Uncertain())
+}
+
+// unspawned returns carriers that hold their parent's token. That is a job's, so the table has it already.
+func (f *Fence) unspawned(parentToken string, specs []*apiv1.CarrierSpec) (carriers []carrier, err error) {
+	c, err := f.sealed("", parentToken)
+	for _, spec := range specs {
+		c.Version, c.Spawn = extendedVersion, &lateSpawn{spec.Name, spec.Kind}
+		carriers = append(carriers, c)
+	}
+	return carriers, err
+}
+
+// spawnNow returns what River is to do with a job whose carrier has not been spawned. Its Token has been opened.
+func (f *Fence) spawnNow(ctx context.Context, c carrier) error {
+	if f.Client == nil {
+		return errors.New("the job's carrier is still to be spawned; set the Client of this worker's riverguard.Fence")
+	}
+	spec := &apiv1.CarrierSpec{Name: c.Spawn.Name, Kind: c.Spawn.Kind, Services: []string{f.Service}}
+	spawned, err := f.spawn(ctx, c.Token, []*apiv1.CarrierSpec{spec})
+	if err != nil {
+		return refused(err)
+	}
+	own := spawned[0]
+	if own.Parent, own.Args = c.Parent, c.Args; own.Args != nil {
+		own.Version = extendedVersion
+	}
+	return changeCarrier(ctx, own)
 }

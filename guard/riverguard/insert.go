@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/riverqueue/river/rivertype"
@@ -42,10 +41,9 @@ func WithParent(ctx context.Context, token, key string) context.Context {
 	return context.WithValue(ctx, parentKey{}, parent{token, key})
 }
 
-// attachCarriers spawns a carrier for each job, and puts it into the job's metadata.
+// attachCarriers spawns a carrier for each job, and puts it into the job's metadata. It adds to unique.
 // If a spawn is refused no job is inserted, and the error has the reason.
-// A unique job is unique among the jobs of its root.
-func (f *Fence) attachCarriers(ctx context.Context, all []*rivertype.JobInsertParams) error {
+func (f *Fence) attachCarriers(ctx context.Context, all []*rivertype.JobInsertParams, unique uniqueJobs) error {
 	exempt := func(job *rivertype.JobInsertParams) bool { return f.exempts(job.Kind) }
 	jobs := slices.DeleteFunc(slices.Clone(all), exempt)
 	if len(jobs) == 0 {
@@ -61,39 +59,38 @@ func (f *Fence) attachCarriers(ctx context.Context, all []*rivertype.JobInsertPa
 		return err
 	}
 	carriers, err := f.spawn(ctx, p.token, specs)
+	if f.spawnsLater(ctx, err) {
+		carriers, err = f.unspawned(p.token, specs)
+	}
+	if err == nil {
+		err = f.scopeUniqueKeys(ctx, p.token, jobs, carriers, unique)
+	}
 	if err != nil {
-		return inWorker(ctx, err)
+		return inWorker(ctx, fmt.Errorf("no job was inserted: %w", err))
 	}
 	for i, job := range jobs {
 		// Metadata that was copied from another job says nothing about this one's carrier.
-		delete(metadata[i], usedKeysKey)
-		delete(metadata[i], ReceiptKey)
-		if metadata[i][CarrierKey], err = f.encode(carriers[i]); err != nil {
+		for _, key := range []string{usedKeysKey, ReceiptKey, heirsKey, takenKey} {
+			delete(metadata[i], key)
+		}
+		if metadata[i][CarrierKey], err = json.Marshal(carriers[i]); err != nil {
 			return err
 		}
 		if job.Metadata, err = json.Marshal(metadata[i]); err != nil {
 			return err
 		}
-		if job.UniqueKey != nil {
-			// Another root's job cannot stand in for this one: it ends with that root, and holds that root's token.
-			rootAndEpoch := carriers[i].Id[:strings.LastIndexByte(carriers[i].Id, '/')]
-			key := sha256.Sum256(fmt.Appendf(nil, "%s%s", job.UniqueKey, rootAndEpoch))
-			job.UniqueKey = key[:]
-		}
 	}
 	return nil
 }
 
-func (f *Fence) encode(spawned *apiv1.SpawnedCarrier) (json.RawMessage, error) {
-	parsed, err := token.Parse(spawned.Token)
+// sealed returns a carrier with that id and token.
+func (f *Fence) sealed(id, text string) (carrier, error) {
+	parsed, err := token.Parse(text)
 	if err != nil {
-		return nil, err
+		return carrier{}, err
 	}
 	sealed, err := parsed.Seal(f.Service)
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(carrier{Version: sealedVersion, ID: spawned.Id, Sealed: sealed})
+	return carrier{Version: sealedVersion, ID: id, Sealed: sealed}, err
 }
 
 // describe checks all the jobs before any is spawned, and returns their carriers' specifications and their metadata.
@@ -130,15 +127,21 @@ func (f *Fence) describe(
 
 func (f *Fence) spawn(
 	ctx context.Context, token string, specs []*apiv1.CarrierSpec,
-) (carriers []*apiv1.SpawnedCarrier, err error) {
+) (carriers []carrier, err error) {
 	ctx, cancel := context.WithTimeout(ctx, spawnTimeout)
 	defer cancel()
 	for chunk := range slices.Chunk(specs, limits.CarriersPerSpawn) {
 		spawned, err := f.spawnAsFirstInserted(ctx, token, chunk)
 		if err != nil {
-			return nil, fmt.Errorf("no job was inserted: %w", err)
+			return nil, err
 		}
-		carriers = append(carriers, spawned...)
+		for _, one := range spawned {
+			c, err := f.sealed(one.Id, one.Token)
+			if err != nil {
+				return nil, err
+			}
+			carriers = append(carriers, c)
+		}
 	}
 	return carriers, nil
 }

@@ -1,9 +1,9 @@
 // Package riverguard fences the jobs of a River queue.
 //
-// A job is a carrier, spawned before the job is inserted. Its effect runs only under an
-// open permit, and never again once it has succeeded. A run that ends in the worker's own
-// error may have done part of its work, so it uses up its key, and the next run has another.
-// A job with no carrier is neither inserted nor worked, unless its kind is exempt.
+// A job is a carrier, spawned before the job is inserted, or for some follow-ups before it is worked.
+// Its effect runs only under an open permit, and never again once it has succeeded. A run that ends in the
+// worker's own error may have done part of its work, so it uses up its key, and the next run has another.
+// A job with no carrier is not worked, unless its kind is exempt.
 //
 // A worker holds its permit from its start to its return, and no resolver may void that.
 // Only a kind in OnlyAct has a permit for the upstream of Act alone.
@@ -39,6 +39,8 @@ const (
 	plainVersion = 1
 	// sealedVersion has it sealed for the service, since River shows metadata to all who can see its jobs.
 	sealedVersion = 2
+	// extendedVersion has Spawn or Args too, which a worker must not pass over. Release 0.7.0 began it.
+	extendedVersion = 3
 )
 
 // Fence makes the jobs of a client effects of one service.
@@ -70,6 +72,12 @@ type carrier struct {
 	ID      string `json:"id"`
 	Token   string `json:"token,omitempty"`
 	Sealed  string `json:"sealed,omitempty"`
+	// Parent is the id of a unique job's parent.
+	Parent string `json:"parent,omitempty"`
+	// Spawn is set until the carrier has been spawned. Until then ID is empty, and Sealed is the parent's token.
+	Spawn *lateSpawn `json:"spawn,omitempty"`
+	// Args are an heir's arguments, if they differ from the row's.
+	Args json.RawMessage `json:"args,omitempty"`
 }
 
 func parseMetadata(metadata []byte) (map[string]json.RawMessage, error) {
@@ -89,9 +97,9 @@ func readMetadata(job *rivertype.JobRow) (c carrier, usedKeys uint64, err error)
 		return c, 0, fmt.Errorf("job %d has no carrier; insert it through riverguard.NewClient, or exempt the kind %q",
 			job.ID, job.Kind)
 	}
-	if json.Unmarshal(fields[CarrierKey], &c) != nil || c.Version != plainVersion && c.Version != sealedVersion {
+	if json.Unmarshal(fields[CarrierKey], &c) != nil || c.Version < plainVersion || c.Version > extendedVersion {
 		return c, 0, fmt.Errorf("job %d has a carrier in another format than version %d; upgrade this worker",
-			job.ID, sealedVersion)
+			job.ID, extendedVersion)
 	}
 	if err := json.Unmarshal(fields[usedKeysKey], &usedKeys); err != nil {
 		return c, 0, nil //nolint:nilerr // Starting from the first key is always right.

@@ -1,28 +1,164 @@
 package riverguard
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 
+	"github.com/riverqueue/river/riverdriver"
 	"github.com/riverqueue/river/rivertype"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/token"
 )
 
-// checkStandIn refuses a duplicate if the job that River has kept in its place can never be worked.
-func (f *Fence) checkStandIn(ctx context.Context, standing *rivertype.JobRow) error {
-	c, _, err := readMetadata(standing)
-	if err != nil || standing.FinalizedAt != nil || c.Version != sealedVersion {
-		return err
+// table is River's table of jobs, inside a transaction or not.
+type table struct {
+	riverdriver.Executor
+	schema string
+}
+
+// uniqueJobs has the fenced unique jobs of one insert.
+type uniqueJobs map[*riverdriver.JobInsertFastParams]uniqueJob
+
+type uniqueJobsKey struct{}
+
+type uniqueJob struct {
+	fence *Fence
+	// key is River's own, and root the one that the job is born under.
+	key  []byte
+	root string
+	// formerRoots are the other roots that the parent has had.
+	formerRoots []string
+}
+
+// keyUnder returns the job's unique key under a root. Another root's job cannot stand in for this one: it ends with
+// that root, and holds that root's token.
+func (u uniqueJob) keyUnder(root string) []byte {
+	key := sha256.Sum256(fmt.Appendf(nil, "%s%s", u.key, root))
+	return key[:]
+}
+
+// reboundTo returns the roots that a carrier has been rebound to, as "NAME/EPOCH".
+func reboundTo(found *apiv1.CheckCarrierResponse) (roots []string) {
+	for _, root := range found.GetStanding().GetReboundTo() {
+		roots = append(roots, ident.NewRoot(root.Root, root.Epoch).String())
 	}
+	return roots
+}
+
+// check asks about a carrier, and returns nil if the cluster does not say.
+func (f *Fence) check(ctx context.Context, request *apiv1.CheckCarrierRequest) (*apiv1.CheckCarrierResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, spawnTimeout)
 	defer cancel()
-	found, err := f.Client.CheckCarrier(ctx, &apiv1.CheckCarrierRequest{Token: c.Sealed, SealedFor: f.Service})
-	switch {
-	case errors.Is(err, reason.NotFound):
-		return nil // This serves running clusters of release 0.6.0, which have no such call.
-	case found.GetEnded(), errors.Is(err, reason.Unauthenticated):
+	found, err := f.Client.CheckCarrier(ctx, request)
+	// NOT_FOUND serves running clusters of release 0.6.0, which have no such call.
+	if errors.Is(err, reason.NotFound) || f.spawnsLater(ctx, err) {
+		return nil, nil //nolint:nilnil // Its getters then say that nothing has happened to the carrier.
+	}
+	return found, err
+}
+
+// scopeUniqueKeys makes each unique job unique among the jobs of its root, and names its parent in its carrier.
+func (f *Fence) scopeUniqueKeys(
+	ctx context.Context, parentToken string, jobs []*rivertype.JobInsertParams, carriers []carrier, unique uniqueJobs,
+) error {
+	parent, err := token.Parse(parentToken)
+	if err != nil {
+		return err
+	}
+	roots, asked := []string{parent.Carrier.Birth.String()}, false
+	for i, job := range jobs {
+		if job.UniqueKey == nil {
+			continue
+		}
+		u := uniqueJob{fence: f, key: job.UniqueKey, root: carriers[i].root()}
+		if u.root != roots[0] && !asked {
+			found, err := f.check(ctx, &apiv1.CheckCarrierRequest{Token: parentToken})
+			if err != nil {
+				return err
+			}
+			roots, asked = append(roots, reboundTo(found)...), true
+		}
+		u.root = cmp.Or(u.root, roots[len(roots)-1])
+		u.formerRoots = slices.DeleteFunc(slices.Clone(roots), func(root string) bool { return root == u.root })
+		job.UniqueKey, carriers[i].Parent = u.keyUnder(u.root), parent.Carrier.String()
+		unique[(*riverdriver.JobInsertFastParams)(job)] = u
+	}
+	return nil
+}
+
+// root returns the root that the carrier was born under, or "" if it has not been spawned.
+func (c carrier) root() string { return c.ID[:max(strings.LastIndexByte(c.ID, '/'), 0)] }
+
+// followRebinds gives a job the key of an equal one that has been rebound to its root. A row's key is fixed at its
+// insert, so it looks under the parent's former roots.
+func (all uniqueJobs) followRebinds(ctx context.Context, rows table, jobs []*riverdriver.JobInsertFastParams) error {
+	for _, job := range jobs {
+		u := all[job]
+		for _, root := range u.formerRoots {
+			probe := *job
+			probe.UniqueKey = u.keyUnder(root)
+			found, err := u.lockIfHeld(ctx, rows, &probe)
+			if err != nil {
+				return err
+			}
+			if found {
+				job.UniqueKey = probe.UniqueKey
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// lockIfHeld reports whether the probe is a duplicate of a job that u's root holds, and then keeps that row locked.
+// Only an insert knows which rows count for uniqueness, so it makes one in a savepoint.
+func (u uniqueJob) lockIfHeld(ctx context.Context, rows table, probe *riverdriver.JobInsertFastParams) (bool, error) {
+	savepoint, err := rows.Begin(ctx)
+	if err != nil {
+		return false, err
+	}
+	results, err := savepoint.JobInsertFastMany(ctx,
+		&riverdriver.JobInsertFastManyParams{Jobs: []*riverdriver.JobInsertFastParams{probe}, Schema: rows.schema})
+	held := false
+	if err == nil && results[0].UniqueSkippedAsDuplicate {
+		held, err = u.holds(ctx, results[0].Job)
+	}
+	if held {
+		return true, savepoint.Commit(ctx)
+	}
+	return false, errors.Join(err, savepoint.Rollback(context.WithoutCancel(ctx)))
+}
+
+// holds reports whether a job has been rebound to u's root, and has not ended there.
+func (u uniqueJob) holds(ctx context.Context, job *rivertype.JobRow) (bool, error) {
+	c, _, err := readMetadata(job)
+	if err != nil || c.Sealed == "" {
+		return false, nil //nolint:nilerr // A job that this client cannot read stands in for none.
+	}
+	found, err := u.fence.check(ctx, &apiv1.CheckCarrierRequest{Token: c.Sealed, SealedFor: u.fence.Service})
+	if err != nil && !errors.Is(err, reason.Unauthenticated) {
+		return false, inWorker(ctx, err)
+	}
+	return !found.GetEnded() && slices.Contains(reboundTo(found), u.root), nil
+}
+
+// checkStandIn refuses a duplicate if the carrier of the job that River has kept in its place has ended.
+// A worker may be about to cancel that job, without having seen its new heir.
+func (f *Fence) checkStandIn(ctx context.Context, standing *rivertype.JobRow) error {
+	c, _, err := readMetadata(standing)
+	if err != nil || standing.FinalizedAt != nil || c.Sealed == "" {
+		return err
+	}
+	found, err := f.check(ctx, &apiv1.CheckCarrierRequest{Token: c.Sealed, SealedFor: f.Service})
+	if found.GetEnded() || errors.Is(err, reason.Unauthenticated) {
 		return reason.KeyReused.Errorf("a unique job is a duplicate of job %d, whose carrier %s has ended; "+
 			"roll this insert back, cancel that job, and insert again", standing.ID, c.ID)
 	}

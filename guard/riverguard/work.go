@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/riverqueue/river"
@@ -30,8 +31,13 @@ var (
 
 // delivery is one time that River hands out a job.
 type delivery struct {
-	keys  keys
-	steps steps
+	keys    keys
+	steps   steps
+	service string
+	// began says that the worker has been called.
+	began bool
+	// lastRun is set once Act has succeeded under the worker's own permit, so that the worker will never run again.
+	lastRun atomic.Bool
 	// permit is held while the worker runs, unless its kind only acts.
 	permit    *permit
 	calledAct bool
@@ -48,53 +54,58 @@ type delivery struct {
 
 type deliveryKey struct{}
 
+// deliver returns the job's delivery, or else what River is to do with the job.
+func (f *Fence) deliver(ctx context.Context, job *rivertype.JobRow) (*delivery, error) {
+	steps, err := stepsOf(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if f.Guard == nil {
+		return nil, errors.New("the riverguard.Fence has no Guard; set it in a client that works jobs")
+	}
+	c, usedKeys, err := readMetadata(job)
+	if err != nil {
+		return nil, err
+	}
+	if c.Version != plainVersion {
+		if c.Token, err = f.Guard.OpenToken(ctx, c.Sealed); err != nil {
+			return nil, refused(err)
+		}
+	}
+	if c.Spawn != nil {
+		return nil, f.spawnNow(ctx, c)
+	}
+	if c.Args != nil {
+		job.EncodedArgs = c.Args
+	}
+	effect := guard.Effect{
+		Token: c.Token, Payload: job.EncodedArgs, Distinct: true,
+		Operation: job.Kind, Call: callpattern.ToolPrefix + job.Kind,
+	}
+	return &delivery{
+		keys: keys{f.Guard, effect, fmt.Sprint("job ", job.ID), usedKeys}, steps: steps, service: f.Service,
+		onlyActs: slices.Contains(f.OnlyAct, job.Kind), finished: finishedAttempt(job),
+	}, nil
+}
+
 // work runs the job's worker under a permit. Nil commits it, and an error that guard.NotDone, guard.ResultLost or
 // Finished has marked ends it. Any other error, or a panic, leaves it open: the worker may have given up on a call
 // that still runs. The job is then snoozed until that permit is settled.
-func (f *Fence) work(ctx context.Context, job *rivertype.JobRow, work func(context.Context) error) error {
-	steps, err := stepsOf(ctx)
-	if err != nil {
-		return err
-	}
-	token, usedKeys, err := f.openCarrier(ctx, job)
-	if err != nil {
-		return err
-	}
-	effect := guard.Effect{
-		Token: token, Payload: job.EncodedArgs, Distinct: true,
-		Operation: job.Kind, Call: callpattern.ToolPrefix + job.Kind,
-	}
-	d := &delivery{keys: keys{f.Guard, effect, fmt.Sprint("job ", job.ID), usedKeys}, steps: steps}
-	d.onlyActs, d.finished = slices.Contains(f.OnlyAct, job.Kind), finishedAttempt(job)
+func (d *delivery) work(ctx context.Context, work func(context.Context) error) error {
+	usedKeys := d.keys.used
 	defer func() {
 		if d.keys.used > usedKeys {
 			_ = river.MetadataSet(ctx, usedKeysKey, d.keys.used) // Without it, the next delivery asks the sink.
 		}
 	}()
-	if d.begin(ctx) {
+	if d.began = d.begin(ctx); d.began {
 		return afterRefusedInsert(d.report(ctx, d.run(ctx, work)))
 	}
-	if err = d.report(ctx, nil); err == nil {
-		steps.skipAll()
+	err := d.report(ctx, nil)
+	if err == nil {
+		d.steps.skipAll()
 	}
 	return err
-}
-
-// openCarrier returns the job's token, or else what River is to do with the job.
-func (f *Fence) openCarrier(ctx context.Context, job *rivertype.JobRow) (token string, used uint64, err error) {
-	if f.Guard == nil {
-		return "", 0, errors.New("the riverguard.Fence has no Guard; set it in a client that works jobs")
-	}
-	c, used, err := readMetadata(job)
-	if err != nil {
-		return "", 0, err
-	}
-	if c.Version == sealedVersion {
-		if c.Token, err = f.Guard.OpenToken(ctx, c.Sealed); err != nil {
-			return "", 0, refused(err)
-		}
-	}
-	return c.Token, used, nil
 }
 
 // begin reports whether the worker may run. If not, d.end says why.
@@ -248,8 +259,13 @@ func (e ending) unlessDone() error {
 // refused tells River what to do with a job whose effect was not tried.
 func refused(err error) error { return refusedFor(reason.Of(err), err) }
 
+func cancels(err error) bool {
+	_, found := errors.AsType[*rivertype.JobCancelError](err)
+	return found
+}
+
 func refusedFor(r reason.Reason, err error) error {
-	if _, cancels := errors.AsType[*rivertype.JobCancelError](err); cancels {
+	if cancels(err) {
 		return err
 	}
 	switch {

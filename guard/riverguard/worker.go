@@ -109,9 +109,8 @@ func asksForRetry(ctx context.Context, err error) bool {
 		steps, unknown := stepsOf(ctx)
 		return unknown == nil && *steps.err != nil
 	}
-	_, cancels := errors.AsType[*rivertype.JobCancelError](err)
 	_, snoozes := errors.AsType[*rivertype.JobSnoozeError](err)
-	return !cancels && !snoozes
+	return !cancels(err) && !snoozes
 }
 
 // markingUnreadable returns work, whose error is marked if it is River's failure to decode the job's arguments.

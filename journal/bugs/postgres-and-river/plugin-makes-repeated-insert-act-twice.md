@@ -13,6 +13,7 @@ With a plugin that rewrites arguments in the same way each time, the carrier's n
 To store the digest only for rewritten arguments would spare programs without plugins, and would still break those whose plugins work today.
 
 The guard sees the same of two programs: equal arguments before the plugin, and different bytes after it. In one the plugin adds a nonce, and one effect is right. In the other it adds a tenant from the context, and two effects are right, as they are made today. So no rule about those bytes serves both.
+To call the plugin twice would tell those two apart, but not a nonce from a nonce with a tenant, whose second job would then be lost. It would also repeat whatever else the plugin does.
 
 **What stays open.** All of it. The same code in `Config.Middleware` makes one effect.
 

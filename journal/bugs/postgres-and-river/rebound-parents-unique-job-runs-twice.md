@@ -1,6 +1,6 @@
 # A rebound agent's unique job ran twice
 
-Status: open.
+Status: fixed in part.
 
 Found by a tester of the connectors. An agent and its queued unique job were rebound. The agent inserted the job again, and both ran.
 
@@ -10,8 +10,11 @@ Found by a tester of the connectors. An agent and its queued unique job were reb
 A rebound agent and its later children have different birth roots, so [their equal jobs both ran](unique-job-runs-twice-under-one-root.md), for the rest of the agent's life.
 And a job that the agent had left behind [stood in for its new one, and ended with the former root](rebound-agents-unique-job-is-lost.md).
 
-**What stays open.** A job has one key, which is fixed at its insert, while the roots that hold it can change. So the next attempt needs more than another scope. Let unique jobs end before they would be rebound.
+**Fix.** No key has changed. A rebound parent's insert first looks for the job under the keys of that parent's other roots, and uses such a key if the cluster says that the new root holds that job too.
+It looks with an insert in a savepoint of the caller's transaction, which [the guard's pilot](stopped-siblings-unique-job-swallows-insert.md) is given. So River's own index decides which rows count.
 
-A rebound parent's insert could look for the job under its earlier roots' keys, and use that key if the new root holds the job too. That was not built, since River gives its middleware no transaction. A second connection would stall a full pool, and a wrapped driver would hide the plugin that River looks for in it.
+**Cost.** Only a rebound parent's unique inserts pay: one call to the cluster, a savepoint and a job id for each other root, and one more call for each job found. A cluster of 0.6.0 cannot answer, and the job then runs twice as before.
 
-**Test.** test/cases/connectors/rebound-parents-unique-job-runs-twice.py is expected to fail.
+**What stays open.** A carrier that never had the job's first root does not know where to look. To search the keys of all roots would ask the cluster about every root's copy of a common job, at each insert. test/cases/connectors/new-helper-repeats-rebound-unique-job.py shows it.
+
+**Test.** test/cases/connectors/rebound-parents-unique-job-runs-twice.py.

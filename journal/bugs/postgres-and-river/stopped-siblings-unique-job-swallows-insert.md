@@ -1,6 +1,6 @@
 # A stopped carrier's unique job swallowed a live sibling's insert
 
-Status: fixed in part.
+Status: fixed.
 
 Found by a tester of the connectors. An agent inserted a unique job and was stopped. A sibling's equal insert then succeeded as a duplicate of that job, which was cancelled, so the effect never happened.
 
@@ -14,4 +14,13 @@ Found by a tester of the connectors. An agent inserted a unique job and was stop
 
 **Test.** test/cases/connectors/stopped-siblings-unique-job-swallows-insert.py.
 
-**What stays open.** If the stop follows both inserts, the one job is still cancelled. Its row would have to keep the second token, and River's insert middleware is not given the transaction in which it could write that. test/cases/connectors/later-stop-loses-siblings-unique-job.py shows it.
+## A stop after both inserts
+
+The one job was still cancelled then. Its row had to keep the second token, and River gives its insert middleware no transaction. It does give one to the *pilot* that a driver may name, so the guard now wraps the driver to name one. The executors are not wrapped, and a driver that has a pilot already is left alone.
+
+**Fix.** A duplicate's carrier is added to the row as an *heir*, one for each parent. When the sink refuses the job's carrier and has no receipt for it, the next heir takes over. A job that has acted, or whose call may still land, keeps its carrier.
+An heir brings its own arguments if they differ, since the first ones came from a stopped agent. The inserter writes under the row's lock and then checks the carrier, and the worker reads under that lock after its refusal, so no heir is missed.
+
+**Cost.** One more write for the first duplicate of each parent, and one before a revoked unique job is cancelled. The pilot is an internal interface of River. A worker of 0.6.0 knows no heirs and cancels the job, and it fails a job whose heir has other arguments, which River then retries.
+
+**Test.** test/cases/connectors/later-stop-loses-siblings-unique-job.py, and test/integration/river/heirs_test.go.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A live carrier's unique job must be worked, although a sibling that had inserted an equal one is then stopped.
 
 `looper` and `sibling` insert the job, and only then is `looper` stopped. With --control `sibling` inserts first.

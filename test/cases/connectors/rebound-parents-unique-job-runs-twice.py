@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """One agent's unique job must be worked once, also if the agent and the job have moved to another root.
 
 The agent inserts the job, both are rebound, the first root is revoked, and the agent inserts it again with a new key.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A suspension must only delay a job's follow-up.
 
 The job's kind is not in OnlyAct, and it enqueues the follow-up after its Act. The root is suspended between the two,

@@ -1,0 +1,132 @@
+package riverguard
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"reflect"
+	"slices"
+
+	"github.com/riverqueue/river"
+	"github.com/riverqueue/river/riverdriver"
+	"github.com/riverqueue/river/rivertype"
+
+	"github.com/rootfence/rootfence/reason"
+)
+
+// A unique job stands for its duplicates too, whose parents may outlive its own. So its row keeps their carriers, as
+// heirs, and the next heir takes the job over if its carrier ends before it has acted.
+//
+// An inserter adds its heir under the row's lock, and then checks that the job's carrier has not ended. A worker that
+// has been refused reads the heirs under the same lock. So either the worker sees the heir, or the insert fails.
+
+// succession is the part of a job's metadata that is about its heirs. Only inserters write Heirs, which only grows,
+// and only workers write Taken, so that neither undoes the other's write.
+type succession struct {
+	Heirs []carrier `json:"rootfence_heirs"`
+	// Taken counts the heirs that have had their turn.
+	Taken int `json:"rootfence_heirs_taken,omitempty"`
+}
+
+const heirsKey, takenKey = "rootfence_heirs", "rootfence_heirs_taken"
+
+// addHeirs records the carrier of each duplicate in the row that stands for it.
+func (all uniqueJobs) addHeirs(
+	ctx context.Context, rows table,
+	jobs []*riverdriver.JobInsertFastParams, results []*riverdriver.JobInsertFastResult,
+) error {
+	standing := map[string]*rivertype.JobRow{}
+	for _, result := range results {
+		if result.UniqueSkippedAsDuplicate && result.Job.FinalizedAt == nil {
+			standing[string(result.Job.UniqueKey)] = result.Job
+		}
+	}
+	for _, job := range jobs {
+		if row := standing[string(job.UniqueKey)]; row != nil && all[job].fence != nil && row.Kind == job.Kind {
+			if err := addHeir(ctx, rows, row, job); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// addHeir keeps one carrier of each parent, since a stop of that parent takes them all.
+func addHeir(ctx context.Context, rows table, row *rivertype.JobRow, duplicate *riverdriver.JobInsertFastParams) error {
+	own, _, err := readMetadata(row)
+	if err != nil {
+		return err
+	}
+	heir, _, err := readMetadata(&rivertype.JobRow{Metadata: duplicate.Metadata})
+	if err != nil {
+		return err
+	}
+	var s succession
+	if err := json.Unmarshal(row.Metadata, &s); err != nil {
+		return err
+	}
+	isKnown := func(c carrier) bool { return c.Parent == heir.Parent || c.ID != "" && c.ID == heir.ID }
+	if isKnown(own) || slices.ContainsFunc(s.Heirs[min(s.Taken, len(s.Heirs)):], isKnown) {
+		return nil
+	}
+	if !isSameJSON(row.EncodedArgs, duplicate.EncodedArgs) {
+		// An heir must not do what only the stopped parent has asked for.
+		heir.Version, heir.Args = extendedVersion, duplicate.EncodedArgs
+	}
+	update, err := json.Marshal(succession{Heirs: append(s.Heirs, heir)})
+	if err == nil {
+		_, err = rows.merge(ctx, row.ID, update)
+	}
+	return err
+}
+
+// merge adds to a job's metadata. It waits for the row's lock, and returns the row as it is then.
+func (t table) merge(ctx context.Context, id int64, metadata []byte) (*rivertype.JobRow, error) {
+	return t.JobUpdate(ctx,
+		&riverdriver.JobUpdateParams{ID: id, MetadataDoMerge: true, Metadata: metadata, Schema: t.schema})
+}
+
+func isSameJSON(a, b []byte) bool {
+	var values [2]any
+	for i, text := range [][]byte{a, b} {
+		decoder := json.NewDecoder(bytes.NewReader(text))
+		if decoder.UseNumber(); decoder.Decode(&values[i]) != nil {
+			return false
+		}
+	}
+	return reflect.DeepEqual(values[0], values[1])
+}
+
+// orHeir returns what River is to do with a job in place of the verdict, which may cancel it for a revoke or a stop.
+// The delivery is nil if the job has no carrier yet.
+func (f *Fence) orHeir(ctx context.Context, rows table, job *rivertype.JobRow, d *delivery, verdict error) error {
+	if job.UniqueKey == nil || !cancels(verdict) || reason.Of(verdict) != reason.Revoked {
+		return verdict
+	}
+	row, err := rows.merge(ctx, job.ID, []byte("{}"))
+	if err != nil {
+		return river.JobSnooze(snooze)
+	}
+	var s succession
+	if json.Unmarshal(row.Metadata, &s) != nil || s.Taken >= len(s.Heirs) {
+		return verdict
+	}
+	if d != nil && d.began {
+		// The job may have acted. Its next delivery learns that from the receipts.
+		if f.Guard.CheckToken(ctx, d.keys.effect.Token) == nil {
+			return verdict // The worker has met another carrier's revoke.
+		}
+		return river.JobSnooze(snooze)
+	}
+	_ = river.MetadataSet(ctx, takenKey, s.Taken+1) // It fails only outside a job.
+	return changeCarrier(ctx, s.Heirs[s.Taken])
+}
+
+// changeCarrier snoozes the job, so that its row names the new carrier before anything is done under it.
+func changeCarrier(ctx context.Context, c carrier) error {
+	if err := river.MetadataSet(ctx, CarrierKey, c); err != nil {
+		return err
+	}
+	_ = river.MetadataSet(ctx, usedKeysKey, 0)
+	return river.JobSnooze(0)
+}
