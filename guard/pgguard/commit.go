@@ -22,6 +22,10 @@ import (
 // So a transaction that is about to commit takes an advisory lock that names its attempt. A resolver that cannot get
 // the row cancels the COMMIT of whoever has that lock and waits for another, or has worked for finishTimeout.
 // Only the row decides the outcome.
+//
+// A role that may cancel another's sessions need not be allowed to see what they do, but every role sees all locks.
+// So the transaction also shows its progress as advisory locks with two keys. The first key is taken from the attempt's
+// lock. The second is the time at which the deferred work began, and in a further lock -1 once that work has ended.
 
 // recordAndCommit must travel as one message.
 // Outside the attempt's timeline the column committed is null, which the table refuses.
@@ -31,11 +35,16 @@ const recordAndCommit = `SELECT set_config('rootfence.role', current_setting('ro
 SELECT set_config('role', %[1]s, true);
 INSERT INTO rootfence.attempts_v1 (id, service, committed, external_ref, result) VALUES
 	(%[2]s, %[3]s, CASE WHEN %[4]s = ` + currentTimeline + ` THEN true END, %[5]s, %[6]s);
-SELECT WHERE pg_catalog.pg_try_advisory_xact_lock_shared(%019[7]d) IS NULL;
-DECLARE rootfence_%019[7]d NO SCROLL CURSOR WITH HOLD FOR ` + durably + `
+SELECT WHERE pg_catalog.pg_try_advisory_xact_lock_shared(%019[7]d) IS NULL
+	OR pg_catalog.pg_try_advisory_xact_lock_shared(%010[8]d, ` + secondsNow + `) IS NULL;
+DECLARE rootfence_%019[7]d NO SCROLL CURSOR WITH HOLD FOR ` + durably + `,
+	pg_catalog.pg_try_advisory_xact_lock_shared(%010[8]d, -1);
 SELECT WHERE set_config('role', current_setting('rootfence.role'), true) IS NULL;
 COMMIT;
 CLOSE rootfence_%019[7]d`
+
+// secondsNow is the server's time as an integer, which counts from 2020.
+const secondsNow = `(pg_catalog.date_part('epoch', pg_catalog.clock_timestamp()) - 1577836800)::int`
 
 // committers has the session that is in an attempt's COMMIT. Its argument is the key of the attempt's lock.
 // A session is working unless it waits for a lock, a standby or its client.
@@ -50,11 +59,14 @@ const beginAsLogin = `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL ROLE NONE;
 
 const findWorkingCommit = beginAsLogin + `SELECT FROM ` + committers + ` WHERE working; COMMIT`
 
-// cancelBlockedCommit follows a voidUnlessFound that timed out. Its second argument is finishTimeout in seconds.
-// A commit that waits for a standby is left alone.
+// cancelBlockedCommit follows a voidUnlessFound that timed out. Its further arguments are finishTimeout in seconds,
+// and the first key of the attempt's progress. A commit that waits for a standby is left alone.
+// PostgreSQL lists the key -1 as the greatest oid, and so as no time in the past.
 const cancelBlockedCommit = `ROLLBACK; ` + beginAsLogin + `
 SELECT WHERE EXISTS (SELECT FROM (SELECT pid FROM ` + committers + `
-	WHERE blocked OR working AND query_start < pg_catalog.now() - interval '%d s'
+	WHERE blocked OR working AND query_start < pg_catalog.now() - interval '%[2]d s'
+	OR query_start IS NULL AND ` + secondsNow + ` - %[2]d > (SELECT max(objid::bigint) FROM pg_catalog.pg_locks AS l
+		WHERE l.pid = committers.pid AND locktype = 'advisory' AND objsubid = 2 AND classid::bigint = %[3]d)
 	OFFSET 0) AS slow WHERE pg_catalog.pg_cancel_backend(pid));
 COMMIT`
 
@@ -64,13 +76,17 @@ func lockOf(attempt string) uint64 {
 	return binary.BigEndian.Uint64(sum[:]) >> 1
 }
 
+// progressOf returns the first key of the locks that show an attempt's progress.
+func progressOf(attempt string) uint64 { return lockOf(attempt) >> 32 }
+
 // commit writes the attempt's row and commits. After an error, only the table knows whether it did.
 func (db *DB) commit(ctx context.Context, conn *pgconn.PgConn, attempt guard.Attempt, result guard.Result) error {
 	ctx, stop := db.whileCommitting(ctx, attempt.ID)
 	defer stop()
 	return commitDurably(ctx, conn, fmt.Sprintf(recordAndCommit, textLiteral(db.session.role),
 		textLiteral(attempt.ID), textLiteral(db.service), textLiteral(timelineOf(attempt.VoidScope)),
-		bytesLiteral([]byte(result.ExternalRef)), bytesLiteral(result.Body), lockOf(attempt.ID)))
+		bytesLiteral([]byte(result.ExternalRef)), bytesLiteral(result.Body),
+		lockOf(attempt.ID), progressOf(attempt.ID)))
 }
 
 // whileCommitting returns the context for a COMMIT. It lasts for finishTimeout, and for as long again whenever the
@@ -98,7 +114,7 @@ func (db *DB) isCommitting(ctx context.Context, attempt string) (found bool) {
 
 // cancelCommit rolls the attempt's transaction back if its COMMIT waits for a lock, or is slow.
 func cancelCommit(ctx context.Context, conn *pgconn.PgConn, attempt string) error {
-	cancel := fmt.Sprintf(cancelBlockedCommit, lockOf(attempt), finishTimeout/time.Second)
+	cancel := fmt.Sprintf(cancelBlockedCommit, lockOf(attempt), finishTimeout/time.Second, progressOf(attempt))
 	if _, err := conn.Exec(ctx, cancel).ReadAll(); err != nil {
 		return fmt.Errorf("cannot cancel its COMMIT, which may wait for another transaction's lock; "+
 			"end that transaction, or run a process that logs in with the holder's role: %w", err)

@@ -15,7 +15,7 @@ const durably = `SELECT
 	CASE WHEN current_setting('synchronous_commit') <> 'remote_apply'
 		THEN set_config('synchronous_commit', 'on', true) END,
 	CASE WHEN current_setting('client_min_messages') = 'error'
-		THEN set_config('client_min_messages', 'warning', true) END;`
+		THEN set_config('client_min_messages', 'warning', true) END`
 
 // standbyWaitFile is the server's source file that warns of a wait that was cut short. Its text may be translated.
 const standbyWaitFile = "syncrep.c"
