@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"time"
 
 	enumspb "go.temporal.io/api/enums/v1"
@@ -27,7 +28,7 @@ const (
 // CancelRevoked cancels the running workflows of a namespace whose carriers have ended, until ctx ends. It logs
 // failures and goes on. The rootfence client needs a key with the auditor role. No promise of a revoke depends on it.
 func (f *Fence) CancelRevoked(ctx context.Context, temporal temporalclient.Client) {
-	s := sweeper{fence: f, temporal: temporal, roots: questions{ask: f.withdrawnBy}}
+	s := sweeper{fence: f, temporal: temporal, roots: questions{ask: f.withdrawnBy}, wakesLeft: map[run]int{}}
 	for {
 		began := time.Now()
 		if err := s.sweep(ctx); err != nil && ctx.Err() == nil {
@@ -49,6 +50,9 @@ type sweeper struct {
 	// tokens has the runs of the last sweep. The token is empty if the run has no carrier, or is cancelled.
 	tokens map[run]string
 	roots  questions
+	// wakesLeft has the runs whose roots were seen suspended.
+	wakesLeft map[run]int
+	namespace string
 }
 
 // sweep checks every running workflow, and returns the first failure.
@@ -61,6 +65,7 @@ func (s *sweeper) sweep(ctx context.Context) (failure error) {
 		if err != nil {
 			return fmt.Errorf("listing workflows: %w", err)
 		}
+		s.namespace = request.Namespace // The client fills it in, and shows it in no other way.
 		for _, listed := range page.Executions {
 			r := run{listed.Execution.WorkflowId, listed.Execution.RunId}
 			if err := s.check(ctx, r, tokens); err != nil && failure == nil {
@@ -70,6 +75,7 @@ func (s *sweeper) sweep(ctx context.Context) (failure error) {
 		request.NextPageToken = page.NextPageToken
 	}
 	s.tokens = tokens
+	maps.DeleteFunc(s.wakesLeft, func(r run, left int) bool { return left == 0 || tokens[r] == "" })
 	return failure
 }
 
@@ -81,7 +87,7 @@ func (s *sweeper) check(ctx context.Context, r run, tokens map[run]string) (err 
 	}
 	if err == nil {
 		if tokens[r] = text; text != "" {
-			err = s.fence.checkHeld(ctx, text, s.roots.withdrawnBy)
+			err = s.checkCarrier(ctx, r, text)
 		}
 	}
 	if errors.Is(err, reason.Revoked) || errors.Is(err, errTokenEnded) {
@@ -94,6 +100,22 @@ func (s *sweeper) check(ctx context.Context, r run, tokens map[run]string) (err 
 		return nil
 	}
 	return err
+}
+
+// checkCarrier is checkHeld, and also wakes a run whose root has been resumed.
+func (s *sweeper) checkCarrier(ctx context.Context, r run, text string) error {
+	var holder withdrawn
+	err := s.fence.checkHeld(ctx, text, func(ctx context.Context, root ident.Root) (_ withdrawn, err error) {
+		holder, err = s.roots.withdrawnBy(ctx, root)
+		return holder, err
+	})
+	if errors.Is(err, reason.Suspended) {
+		holder, err = withdrawn{suspended: true}, nil
+	}
+	if err != nil {
+		return err
+	}
+	return s.wakeIfResumed(ctx, r, holder)
 }
 
 // tokenOf reads the header that the run was started with.
@@ -143,6 +165,7 @@ func (f *Fence) withdrawnBy(ctx context.Context, root ident.Root) (withdrawn, er
 	}
 	gone := withdrawn{all: found.GetRevocation().GetState() != "live", stopped: map[string]bool{}}
 	gone.suspended = found.GetRevocation().GetSuspension() != nil
+	gone.active = !gone.all && !gone.suspended
 	for _, id := range found.StoppedCarriers {
 		gone.stopped[id] = true
 	}

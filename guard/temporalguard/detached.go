@@ -13,10 +13,11 @@ func (c *workflowCalls) startOverdue(ctx workflow.Context) {
 	if len(c.overdue) == 0 || !c.has(ctx, "rootfence-starts-detached", "0.7.0") {
 		return
 	}
-	for _, child := range slices.Clone(c.overdue) {
-		child.startNow(ctx)
+	// Another child's spawn may be refused meanwhile.
+	held := func() int { return slices.IndexFunc(c.overdue, func(child *childTap) bool { return !child.released }) }
+	for workflow.Await(ctx, func() bool { return len(c.overdue) == 0 || held() >= 0 }) == nil && held() >= 0 {
+		c.overdue[held()].startNow(ctx)
 	}
-	_ = workflow.Await(ctx, func() bool { return len(c.overdue) == 0 })
 }
 
 func (t *childTap) noteOverdue() {

@@ -75,12 +75,13 @@ const (
 
 // sparingAtPanic runs some of the workflow's code. A worker can be set to fail the workflow for a panic, which would
 // end its children. So a revoked workflow's panic only fails the task until they have ended. To wait for them instead
-// would record commands that mended code does not make.
+// would record commands that mended code does not make. For the same reason, overdue children are started only if
+// the panic will close the run.
 func (c *workflowCalls) sparingAtPanic(ctx workflow.Context, run func()) {
 	var caught any
 	func() {
 		defer func() {
-			if c.panic == panicGoingOn || !c.hasRecordedChild() {
+			if c.panic == panicGoingOn || !c.hasRecordedChild() && len(c.overdue) == 0 {
 				return
 			}
 			if caught = recover(); caught != nil {
@@ -95,8 +96,11 @@ func (c *workflowCalls) sparingAtPanic(ctx workflow.Context, run func()) {
 	// The SDK lets no coroutine wait while it unwinds.
 	if c.panic = panicHeld; c.checksAllEndings(ctx) {
 		ctx, _ = workflow.NewDisconnectedContext(ctx)
-		if end, _ := caught.(error); c.closesRevoked(ctx, end) {
+		if end, _ := caught.(error); c.hasRecordedChild() && c.closesRevoked(ctx, end) {
 			failTask(ctx, "this revoked workflow has panicked, so its task is tried again until its children end")
+		}
+		if len(c.overdue) > 0 && panicClosesRun(ctx) {
+			c.startOverdue(ctx)
 		}
 	}
 	c.panic = panicGoingOn

@@ -16,6 +16,8 @@ type withdrawn struct {
 	stopped map[string]bool
 	// suspended says that the root is live, and lets none of its carriers act for now.
 	suspended bool
+	// active says that the root is known to be live and not suspended.
+	active bool
 }
 
 func (w withdrawn) has(carrier ident.Carrier) bool { return w.all || w.stopped[carrier.String()] }

@@ -12,6 +12,5 @@ This came with [the fix for a panic that ended a rebound child](panic-ends-rebou
 Only children that an earlier task has started count. A failed task starts none, so a parent would otherwise wait for ever for a child that it starts in the task of its panic.
 
 **Cost.** The parent's other coroutines make no progress meanwhile, as after any panic under the default policy.
-A panic records nothing, so it [does not start a detached child that a suspension holds back](suspension-loses-detached-child.md).
 
 **Test.** test/cases/connectors/mended-panic-cannot-replay.py.

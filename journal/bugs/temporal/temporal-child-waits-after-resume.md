@@ -32,7 +32,13 @@ test/cases/mcp-temporal/temporal-child-waits-after-resume.py tests the restart. 
 
 A watch also [sees the suspensions of services](suspended-service-terminates-wide-workflow.md).
 
+## With no worker for the watch
+
+The pause ran to its end on a task queue with no worker for activities, and in Go if those workers ran no fenced workflow. The sweeper hears of each root's suspension anyway. In the two sweeps after a resume it now completes the watch of that root's runs, if no worker has taken it.
+The workflow makes no new command, so every history replays. The cost is two `DescribeWorkflowExecution` calls for each run of a resumed root.
+test/cases/mcp-temporal/temporal-child-waits-without-activity-worker.py tests this by hand, and `TestOnlyAResumeEndsAWatchThatNoWorkerHasTaken` in CI.
+
 ## What stays open
 
-The pause runs to its end if no worker takes the watch. That is so on a task queue with no worker for activities, and in Go if those workers run no fenced workflow.
-test/cases/mcp-temporal/temporal-child-waits-without-activity-worker.py shows that. The watch that follows an unknown one is retried, so a second restart within that pause has the same result.
+Such a pause still runs to its end if a service was suspended, or if no sweeper saw both the suspension and the resume. For a service, the sweeper would have to describe every run of the namespace, and revokes would wait behind that.
+test/cases/mcp-temporal/temporal-local-activity-waits-after-services-resume.py shows it.

@@ -5,11 +5,7 @@ import { type Carriers, EndedToken, reasonAmong } from "./carriers.js";
 import { cancelReason, lineageAt, readLineage } from "./lineage.js";
 import { Questions } from "./questions.js";
 import { isNotFound } from "./starts.js";
-
-interface Run {
-  workflowId: string;
-  runId: string;
-}
+import { type Run, Waker } from "./wake.js";
 
 export class Sweeper {
   readonly #carriers: Carriers;
@@ -17,10 +13,12 @@ export class Sweeper {
   /** The runs of the last sweep, by id. The token is empty if the run has no carrier, or is cancelled. */
   #tokens = new Map<string, string>();
   readonly #roots = new Questions();
+  readonly #waker: Waker;
 
   constructor(carriers: Carriers, temporal: Client) {
     this.#carriers = carriers;
     this.#temporal = temporal;
+    this.#waker = new Waker(temporal);
   }
 
   /** Checks every running workflow, and then throws the first failure. */
@@ -36,6 +34,7 @@ export class Sweeper {
       });
     }
     this.#tokens = tokens;
+    this.#waker.keepOnly(tokens);
     if (failure) throw failure;
   }
 
@@ -44,7 +43,12 @@ export class Sweeper {
     try {
       const token = this.#tokens.get(run.runId) ?? (await this.#tokenOf(run));
       tokens.set(run.runId, token);
-      if (token) await this.#carriers.checkHeld(token, this.#roots);
+      if (!token) return;
+      const { suspended } = await this.#carriers.checkHeld(token, this.#roots).catch((error) => {
+        if (reasonAmong(error, "SUSPENDED")) return { suspended: true };
+        throw error;
+      });
+      await this.#waker.wakeIfResumed(run, suspended);
     } catch (error) {
       if (!reasonAmong(error, "REVOKED") && !(error instanceof EndedToken)) throw error;
       const { namespace, identity } = this.#temporal.options;

@@ -68,15 +68,16 @@ export class Carriers {
   /**
    * Throws REVOKED if the carrier has ended. A revoke or a stop does not prove that, since the carrier may have been
    * rebound. A spawn of a new name does: it is refused, or its child is born under the root to ask about next.
+   * Otherwise it returns whether the root that holds the carrier is suspended, if that is known.
    */
-  async checkHeld(carrier: string, questions?: Questions): Promise<void> {
+  async checkHeld(carrier: string, questions?: Questions): Promise<{ suspended?: boolean }> {
     const own = parseToken(carrier).carrier;
     for (let latest = carrier; ; ) {
       const { root, epoch } = parseToken(latest);
       const id = `${root}/${epoch}`;
       const ask = () => this.#withdrawnBy(latest);
       const gone = await (questions?.withdrawnBy(id, ask) ?? ask());
-      if (gone !== "all" && !gone.has(own)) return;
+      if (gone !== "all" && !gone.has(own)) return { suspended: gone.suspended };
       latest = await this.spawn(carrier, `outlived ${id}`, "call");
     }
   }
@@ -124,8 +125,9 @@ export class Carriers {
 
   async #withdrawnBy(carrier: string): Promise<Withdrawn> {
     const { root, epoch } = parseToken(carrier);
-    const { revocation, stoppedCarriers } = await this.#client.getRoot({ root, epoch });
-    return revocation.state === "live" ? new Set(stoppedCarriers) : "all";
+    const { revocation, stoppedCarriers, suspended } = await this.#client.getRoot({ root, epoch });
+    if (revocation.state !== "live") return "all";
+    return Object.assign(new Set(stoppedCarriers), { suspended: Boolean(suspended) });
   }
 }
 

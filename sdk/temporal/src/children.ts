@@ -67,6 +67,8 @@ export class ChildRelay {
   readonly #bound = new Set<number>();
   /** The children with the policy ABANDON whose starts have met a suspension, until they have started. */
   readonly #overdue = new Map<number, Start>();
+  /** Set once the run is closing, from when a child is started as soon as it is overdue. */
+  #startsOverdue = false;
   /** The question that decides the cancellations, while it is open. */
   #asking: Promise<void> | undefined;
   #swept = false;
@@ -102,7 +104,10 @@ export class ChildRelay {
     const pause = watches.pausesFor({ ...parent, activity: carrier, child: true });
     void spawnChild(parent, id, carrier, () => {
       const isDetached = start.command?.startChildWorkflowExecution?.parentClosePolicy === abandon;
-      if (isDetached && this.#held.has(seq)) this.#overdue.set(seq, start);
+      if (isDetached && this.#held.has(seq) && !this.#overdue.has(seq)) {
+        this.#overdue.set(seq, start);
+        if (this.#startsOverdue) void CancellationScope.nonCancellable(() => startUnentered(start));
+      }
       return pause();
     })
       .catch(() => undefined)
@@ -213,10 +218,8 @@ export class ChildRelay {
    * their carriers after the resume. To stay open until then would accept signals that no code will act on.
    */
   async startOverdue(): Promise<void> {
-    for (const start of this.#overdue.values()) {
-      const own = await start.unentered().catch(() => undefined);
-      start.ready ??= { own };
-    }
+    this.#startsOverdue = true;
+    for (const start of [...this.#overdue.values()]) await startUnentered(start);
     await condition(() => this.#overdue.size === 0);
   }
 
@@ -233,6 +236,11 @@ export class ChildRelay {
       return new Promise(() => {});
     });
   }
+}
+
+async function startUnentered(start: Start): Promise<void> {
+  const own = await start.unentered().catch(() => undefined);
+  start.ready ??= { own };
 }
 
 function saysRevoked(error: unknown): boolean {

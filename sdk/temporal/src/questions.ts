@@ -5,8 +5,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 /** How long a sweep waits to hear what one root has withdrawn. */
 const patienceMs = 100;
 
-/** The carriers that a root no longer holds: all if it is cut, and else the ids of those that it has stopped. */
-export type Withdrawn = "all" | ReadonlySet<string>;
+/**
+ * The carriers that a root no longer holds: all if it is cut, and else the ids of those that it has stopped.
+ * An answer about a live root also says whether it is suspended.
+ */
+export type Withdrawn = "all" | (ReadonlySet<string> & { suspended?: boolean });
 
 interface Question {
   answer?: { withdrawn: Withdrawn } | { error: unknown };

@@ -49,18 +49,19 @@ def revoked_parent(rig, workers, how):
     return (got[0] != "COMPLETED" or got[1] == "RUNNING" or cancelled) and f"{name}: {got}"
 
 
-def detached_child(rig, workers):
+def detached_child(rig, workers, name="detached", queue="main"):
     """A workflow that closes under a suspension still starts its child with the policy ABANDON."""
-    workers.start(rig.root("detached"), "detached", "Parent", "detach")
-    rig.cli("suspend", "detached", "--reason", "a look")
-    rig.signal("detached", "begin")
-    has_event(rig, "detached", "TIMER_STARTED")
-    rig.signal("detached", "end")
-    rig.ended("detached", 40)
-    rig.cli("resume", "detached")
-    if rig.temporal("workflow", "signal", "-w", "detached child", "--name", "go", must=False).returncode:
+    workers.start(rig.root(name), name, "Parent", "detach", queue)
+    rig.cli("suspend", name, "--reason", "a look")
+    rig.signal(name, "begin")
+    has_event(rig, name, "TIMER_STARTED")
+    rig.signal(name, "end")
+    if rig.ended(name, 40) == "RUNNING":
+        return f"the suspension keeps {name} open"
+    rig.cli("resume", name)
+    if rig.temporal("workflow", "signal", "-w", f"{name} child", "--name", "go", must=False).returncode:
         return "the detached child never started"
-    return (status := rig.ended("detached child", 40)) != "COMPLETED" and f"the detached child is {status}"
+    return (status := rig.ended(f"{name} child", 40)) != "COMPLETED" and f"the detached child is {status}"
 
 
 def suspended_service(rig, workers):

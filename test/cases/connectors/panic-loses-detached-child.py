@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A suspension must only delay a detached child, also if a Go workflow panics under the policy FailWorkflow.
 
 With --control the workflow returns.

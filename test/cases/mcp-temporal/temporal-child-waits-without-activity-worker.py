@@ -1,4 +1,4 @@
-# mark: open
+# mark: by-hand
 """A child whose start met a suspension starts soon after the resume, however long that took.
 
 The worker runs no activities, and the resume comes as the seventh pause begins, which is of 64 s.
