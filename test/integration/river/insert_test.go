@@ -118,7 +118,7 @@ func TestOnlyAnExemptKindRunsWithoutACarrier(t *testing.T) {
 	r.Must(err)
 	fenced := r.plainWorker(succeed)
 	for metadata, advice := range map[string]string{
-		`{}`: "has no carrier", `{"rootfence_carrier": {"version": 3}}`: "upgrade this worker",
+		`{}`: "has no carrier", `{"rootfence_carrier": {"version": 4}}`: "upgrade this worker",
 	} {
 		inserted, err := unfenced.Insert(r.Ctx, invoice{"acme"}, &river.InsertOpts{Metadata: []byte(metadata)})
 		r.Must(err)
