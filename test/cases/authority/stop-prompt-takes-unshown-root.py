@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A carrier is rebound while `revoke --carrier` asks whether to stop it. --control rebinds it before the question."""
 
 import os

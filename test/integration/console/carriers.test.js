@@ -92,6 +92,25 @@ scenario("a stop takes no root that its question did not show, even if the rebin
   for (const carrier of [payroll, late]) assert.equal((await openTicket(carrier)).refused, "REVOKED");
 });
 
+scenario("a stop goes through a node that refuses onlyUnder, and takes only what was shown", async (tab) => {
+  const payroll = await child(await createRoot("older", SERVICES), "payroll");
+  await createRoot("refuge", SERVICES);
+  await askToStop(tab, "older", payroll);
+  // The node refuses a field that it does not know, as one of release 0.6.0 refuses this one.
+  await tab.page.route("**/RevokeCarrier", (route) =>
+    route.continue({ postData: route.request().postData()?.replace("onlyUnder", "onlyUnderLater") ?? "" }),
+  );
+  await rebind(payroll, "refuge");
+  await tab.press("Revoke for good");
+  await tab.sees("This carrier was rebound since the preview.");
+  assert.equal((await openTicket(payroll)).refused, undefined);
+  await tab.press("Revoke this carrier…");
+  await tab.sees("payroll and 0 descendants, under refuge, epoch 1");
+  await tab.press("Revoke for good");
+  await tab.seesRow("Revoke", "Acknowledged", "2 of 2");
+  assert.equal((await openTicket(payroll)).refused, "REVOKED");
+});
+
 scenario("a shared carrier's stops are not called revoked roots, and an auditor can follow them", async (tab) => {
   await askToStop(tab, "first", await sharedCarrier("first", "second"));
   await tab.press("Revoke for good");

@@ -95,7 +95,7 @@
  *     {labels: Record<string, string>, block: boolean, requestId: string, reason: string, waitMs: number},
  *     {revocations: Revocation[]}],
  *   "Authority/RevokeCarrier": [{carrier: string, dryRun: true} |
- *     {carrier: string, reason: string, waitMs: number, onlyUnder: RootEpoch[]},
+ *     {carrier: string, reason: string, waitMs: number, onlyUnder?: RootEpoch[]},
  *     {revocations: Revocation[]}],
  *   "Authority/Suspend": [{roots: RootEpoch[], reason: string, requestId: string, waitMs: number}, {}],
  *   "Authority/Resume": [{roots: RootEpoch[], suspension: number}, {}],

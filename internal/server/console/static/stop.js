@@ -1,7 +1,7 @@
 // Revokes one carrier and its descendants, and says of such a stop what it covers.
 
 /** @import {Revocation, RootEpoch} from "./messages.js" */
-import { call, hasReason } from "./api.js";
+import { ApiError, call, hasReason } from "./api.js";
 import { el, fill, refill } from "./dom.js";
 import { count } from "./format.js";
 import { address, epochParameters, go, readEpochs } from "./links.js";
@@ -91,10 +91,22 @@ export function stopControls(slot, carrier, signal) {
     controls.disabled = false;
   }
 
+  /** A node of release 0.6.0 refuses the field, so a second look stands in for it. @param {RootEpoch[]} onlyUnder */
+  async function send(onlyUnder) {
+    const request = { carrier, reason: why.value.trim(), waitMs: 0 };
+    try {
+      await call("Authority/RevokeCarrier", { ...request, onlyUnder }, signal);
+    } catch (error) {
+      if (!hasReason(error, "INVALID") || !String(error).includes("onlyUnder")) throw error;
+      if (await hasOtherRoot(onlyUnder)) throw new ApiError("UNAVAILABLE", "the carrier was rebound meanwhile");
+      await call("Authority/RevokeCarrier", request, signal);
+    }
+  }
+
   /** @param {RootEpoch[]} onlyUnder */
   async function stop(onlyUnder) {
     try {
-      await call("Authority/RevokeCarrier", { carrier, reason: why.value.trim(), waitMs: 0, onlyUnder }, signal);
+      await send(onlyUnder);
     } catch (error) {
       if (hasReason(error, "UNAVAILABLE") && (await hasOtherRoot(onlyUnder))) {
         // The button goes, so that a second click cannot confirm what nobody has read.
