@@ -37,7 +37,7 @@ A node now pauses for 50 ms between them.
 
 ## Cost
 
-No key can cut during the wait, so a root that should be revoked can act between the end of the wait and the retry of its revoke. With a sound store, a call waits up to 2 s for the clearing, and is not refused.
+No key can cut during the wait. [Some revokes are kept](bugs/archive/no-revoke-while-store-is-down.md), and the root of any other can act between the end of the wait and the retry. With a sound store, a call waits up to 2 s for the clearing, and is not refused.
 
 ## What no design can mend
 

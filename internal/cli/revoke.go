@@ -103,6 +103,11 @@ func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
 	if r.block && c != nil && errors.Is(err, reason.NotFound) {
 		return r.blockAhead(command, c)
 	}
+	if c != nil && len(ids) > 0 && !r.dryRun && incident.IsPassing(err) {
+		if sent := r.revokeUnseen(command, c, ids); sent != nil {
+			return sent
+		}
+	}
 	if err == nil {
 		defer warnNotRevocable(command, plan.NotRevocable)
 	}

@@ -2,14 +2,14 @@ package field
 
 import (
 	"bytes"
-	"context"
 	"errors"
+	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/local"
@@ -124,13 +124,28 @@ func onlyWaits(s *archivestory.Story, root string) {
 		_, err := s.CommitAt(node, "payments", archivestory.Deposit(s.Live, "two"))
 		s.Want(err, reason.Unavailable)
 	}
-	// Old disks may have brought the key back, and may lack the root.
-	for _, id := range []string{root, "newer-than-the-disks"} {
-		ctx, cancel := context.WithTimeout(s.Ctx, 3*time.Second)
-		_, err := s.Client.Revoke(ctx, fleet.Revocation(id))
-		cancel()
-		s.Want(err, reason.Unavailable)
-	}
+	// Old disks may have brought the key back, so the revoke is only kept. They may also lack a root.
+	s.Until("the revoke is kept", func() bool {
+		err := revokeOnce(s, root)
+		if !errors.Is(err, reason.OutcomeUnknown) {
+			s.Want(err, reason.Unavailable)
+		}
+		return strings.Contains(err.Error(), "has kept this revoke")
+	})
+	s.Want(revokeOnce(s, "newer-than-the-disks"), reason.Unavailable)
+}
+
+// revokeOnce makes one attempt, since the client repeats each of those answers until its deadline.
+func revokeOnce(s *archivestory.Story, root string) error {
+	file := s.Cluster.File
+	body := strings.NewReader(`{"reason": "test", "roots": [{"root": "` + root + `", "epoch": 1}]}`)
+	url := file.Nodes[0].URL + "/rootfence.v1.Authority/Revoke"
+	request := must.Get(http.NewRequestWithContext(s.Ctx, http.MethodPost, url, body))
+	request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + file.OperatorKey}}
+	answer, err := http.DefaultClient.Do(request)
+	s.Must(err)
+	defer answer.Body.Close()
+	return reason.Reason(answer.Header.Get("Rootfence-Reason")).Errorf("%s", must.Get(io.ReadAll(answer.Body)))
 }
 
 func TestAfterAFullRestartTheStoreOrAVouchEndsTheWait(t *testing.T) {

@@ -53,7 +53,7 @@ func (s *story) cutPowerWithoutStore(ctx context.Context) error {
 		}
 		s.persist(ctx, "an answer about "+ended.String()+" without the store", func() (bool, error) {
 			err := revoke()
-			waits := errors.Is(err, reason.Unavailable) && strings.Contains(err.Error(), "the archive")
+			waits := errors.Is(err, reason.OutcomeUnknown) && strings.Contains(err.Error(), "has kept this revoke")
 			return waits || len(seen.succeeded) > 0, err
 		})
 		for until := time.Now().Add(2 * overLease); time.Now().Before(until); {
@@ -69,8 +69,8 @@ func (s *story) cutPowerWithoutStore(ctx context.Context) error {
 	s.awaitReady(ctx, s.allNodes())
 	// A node is ready before its groups have compared their history with the store's. Their next batches come after.
 	s.awaitArchive(ctx, 0)
-	s.revoke(ctx, s.orderExactly(ended))
 	s.runOnce(ctx, live)
+	// The revoke is not repeated, since the cluster has kept it.
 	s.finalCertificate(ctx, ended)
 	return ctx.Err()
 }

@@ -265,6 +265,17 @@ func readRecords(dir string, clusters ...string) (records map[string]record, dam
 	return records, damaged, nil
 }
 
+// MayHaveConfirmed reports that the directory may keep the set of an earlier revoke with one of these roots.
+func MayHaveConfirmed(dir, cluster string, roots []string) bool {
+	records, damaged, err := readRecords(dir, cluster)
+	for _, r := range records {
+		if slices.ContainsFunc(r.Epochs, func(ref Ref) bool { return slices.Contains(roots, ref.Root) }) {
+			return true
+		}
+	}
+	return err != nil || len(damaged) > 0
+}
+
 // checkOverlap catches a list that was edited between an interruption and the next run.
 func (p *Plan) checkOverlap(records map[string]record) error {
 	confirmed := map[string]uint32{}

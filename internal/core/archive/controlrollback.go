@@ -14,7 +14,8 @@ import (
 )
 
 // The control group has no stream, so it compares itself with the newest restore point. On old disks a revoked API key
-// works again. So while it is suspect, nodes refuse every key, and it changes nothing except to revoke one.
+// works again. So while it is suspect, nodes refuse every key, and it takes no change but a revoke, which it
+// keeps for later. Before version 7 it revokes a key at once.
 
 // changePatience is how long after its start a leader lets changes wait for the store, before it refuses them.
 const changePatience = 2 * time.Second

@@ -328,7 +328,17 @@ func (r *role) Step() replica.Instant {
 
 // takePin stores the pin if it has roots, and otherwise only reads.
 func (r *role) takePin(p *pb.Pin, reply replica.Answer[*pb.Pin]) {
-	done := func(res result) { reply(res.pin, res.refusal) }
+	waits := p.InDoubt && r.archivist.Suspicion() != nil
+	if p.InDoubt {
+		p = proto.CloneOf(p)
+		p.InDoubt = false
+	}
+	done := func(res result) {
+		if waits && res.refusal == nil {
+			res.pin = &pb.Pin{Roots: res.pin.GetRoots(), InDoubt: true}
+		}
+		reply(res.pin, res.refusal)
+	}
 	if len(p.Roots) == 0 {
 		r.leader.Read(func() { done(r.pin(p)) })
 		return

@@ -13,11 +13,15 @@ import (
 // nobody can count on revoking or renewing a root. The shard then renews no view, so that nothing acts, and stops its
 // clock, so that nothing expires.
 
-// servedWhileSuspect has the cuts of exact epochs, and the steps of a provider's signal but the last. A provider may
-// not send its signal again.
+// servedWhileSuspect has the steps of a cut, and those of a provider's signal but the last. A provider may not send its
+// signal again. A node that marks a request as in doubt passes nothing of the answer on.
 func servedWhileSuspect(request proto.Message) bool {
-	switch request.(type) {
-	case *pb.Cut, *pb.Finish, *pb.GetGauges,
+	switch request := request.(type) {
+	case *pb.Pin:
+		return request.InDoubt
+	case *pb.Await:
+		return request.InDoubt
+	case *pb.CheckRoots, *pb.Cut, *pb.Finish, *pb.GetGauges,
 		*pb.ClaimSignal, *pb.FindSignal, *pb.FixSignal, *pb.SelectSubject, *pb.RecordEvent:
 		return true
 	}

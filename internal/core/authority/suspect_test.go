@@ -51,6 +51,31 @@ func TestASuspectShardGivesNoAnswerThatNewerDisksCouldBelie(t *testing.T) {
 	g.want(g.cut(live), "")
 }
 
+func TestASuspectShardTakesEachStepOfARevokeThatIsMarkedAsInDoubt(t *testing.T) {
+	g := newArchivingRig(t)
+	g.beginArchiving()
+	live := g.root(issuer, "live", 0)
+	mount := g.restartWithoutTheStore()
+	keys := [][]byte{[]byte(live)}
+	for _, request := range []proto.Message{
+		&pb.CheckRoots{Roots: keys}, &pb.Await{Roots: []*apiv1.RootEpoch{{Root: live.Name()}}, InDoubt: true},
+	} {
+		_, err := g.ask(live, request)
+		g.want(err, "")
+	}
+	wantPinned := func(request *pb.Pin, inDoubt bool) {
+		t.Helper()
+		reply, err := g.ask(live, request)
+		g.want(err, "")
+		if pin := reply.(*pb.Pin); len(pin.Roots) != 1 || pin.InDoubt != inDoubt {
+			t.Errorf("%v got %v", request, pin)
+		}
+	}
+	wantPinned(&pb.Pin{RequestId: live.Name(), Roots: keys, InDoubt: true}, true)
+	mount()
+	wantPinned(&pb.Pin{RequestId: live.Name(), InDoubt: true}, false)
+}
+
 func TestNothingActsOrExpiresWhileNobodyCanRenew(t *testing.T) {
 	for name, begin := range map[string]func(archivingRig) (end func()){
 		"the shard is suspect": archivingRig.restartWithoutTheStore,

@@ -219,6 +219,18 @@ func (c *Cache) KeysInDoubt() bool {
 	return l.isSuspect() && l.holds(time.Now())
 }
 
+// AuthorizeInDoubt returns a name only while keys are in doubt, and only if the control group's disks give the key the
+// role. The version is that of the state that says so.
+func (c *Cache) AuthorizeInDoubt(key string, role access.Role) (actor string, version uint64) {
+	version = c.State().Version
+	if c.KeysInDoubt() {
+		if actor, err := c.AuthorizeLastKnown(key, role); err == nil {
+			return actor, version
+		}
+	}
+	return "", 0
+}
+
 // RevokesOnly implements access.Authorizer.
 func (c *Cache) RevokesOnly(key string, lifting ...access.Role) []string {
 	if c.isToken(key) {

@@ -62,6 +62,7 @@ func (g *soloGroup) run(event func()) {
 func (g *soloGroup) Now() replica.Instant                      { return time.Since(g.started) }
 func (g *soloGroup) Version() topology.Version                 { return topology.HighestVersion }
 func (g *soloGroup) WallTime() time.Time                       { return time.Now() }
+func (g *soloGroup) Suspect() bool                             { return g.suspect }
 func (g *soloGroup) Map() *topology.Map                        { return g.first }
 func (g *soloGroup) LeaderOf(topology.GroupID) topology.NodeID { return 1 }
 func (g *soloGroup) Read(ready func())                         { g.pending = append(g.pending, ready) }

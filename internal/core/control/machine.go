@@ -13,6 +13,7 @@ import (
 const (
 	statePrefix    = 's'
 	recordedPrefix = 'r'
+	keptPrefix     = 'k'
 	scrubPrefix    = 'u'
 	stateKey       = "state"
 )
@@ -26,6 +27,7 @@ type machine struct {
 	// recorded has the ids of the events that nodes sent, and of the callers' requests that were taken.
 	recorded *store.Table[[]byte]
 	scrubs   *store.Table[*pb.Scrub]
+	keptCuts *store.Table[*pb.KeptCuts]
 	audit    *audit.Log
 }
 
@@ -37,6 +39,7 @@ func Open(initial *pb.ControlState) replica.Open {
 			states:   store.NewTable[pb.ControlState](state, statePrefix, 1),
 			recorded: store.NewBytesTable(state, recordedPrefix, 0),
 			scrubs:   store.NewTable[pb.Scrub](state, scrubPrefix, 1),
+			keptCuts: store.NewTable[pb.KeptCuts](state, keptPrefix, 1),
 			audit:    audit.Open(state),
 		}
 	}
@@ -61,6 +64,9 @@ func (m *machine) Apply(committed replica.Entry) any {
 	if entry.State != nil {
 		m.states.Put(stateKey, entry.State)
 	}
+	if entry.Kept != nil {
+		m.keptCuts.Put(stateKey, withChange(m.kept(), entry.Kept))
+	}
 	if entry.EventId != "" {
 		defer m.recorded.Trim()
 		if m.recorded.Get(entry.EventId) != nil {
@@ -79,12 +85,14 @@ func (m *machine) Apply(committed replica.Entry) any {
 
 func (m *machine) Checkpoint() store.Checkpoint {
 	return store.Checkpoints{
-		m.states.Checkpoint(), m.recorded.Checkpoint(), m.scrubs.Checkpoint(), m.audit.Checkpoint(),
+		m.states.Checkpoint(), m.recorded.Checkpoint(), m.scrubs.Checkpoint(), m.keptCuts.Checkpoint(),
+		m.audit.Checkpoint(),
 	}
 }
 
 func (m *machine) Lead(leader replica.Leader) replica.Role {
 	return &role{
 		machine: m, leader: leader, proposed: m.state(), proposedIDs: map[string]bool{}, edges: map[string]edgePoll{},
+		keeper: keeper{proposed: m.kept(), sent: map[uint64]topology.GroupID{}},
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -29,7 +30,8 @@ type role struct {
 	// holdEnds says when each hold expires, by its id.
 	holdEnds map[string]replica.Instant
 	// edges has what this leader has heard from each edge, by its holder.
-	edges map[string]edgePoll
+	edges  map[string]edgePoll
+	keeper keeper
 }
 
 type watch struct {
@@ -41,13 +43,15 @@ type watch struct {
 func (r *role) Request(request proto.Message, reply replica.Reply) {
 	switch request := request.(type) {
 	case *pb.WatchControl:
-		r.watch(request, replica.AnswerTo(request, reply))
+		r.watch(request, r.prolongingWait(replica.AnswerTo(request, reply)))
 	case *pb.FindEdgesBehind:
 		r.leader.Read(func() { reply(r.edgesBehind(request.Version), nil) })
 	case *pb.ChangeControl:
 		r.change(request, replica.AnswerTo(request, reply))
 	case *pb.ChangeServiceSuspensions:
 		r.changeSuspensions(request, replica.AnswerTo(request, reply))
+	case *pb.KeepCut:
+		r.keepCut(request, replica.AnswerTo(request, reply))
 	case *pb.RaiseVersion:
 		r.raiseVersion(request, replica.AnswerTo(request, reply))
 	case *pb.Repair:
@@ -96,6 +100,12 @@ func (r *role) watch(request *pb.WatchControl, reply replica.Answer[*pb.ControlS
 // change answers through the log even when nothing changes, since the answer may
 // rest on a proposal that is not yet committed.
 func (r *role) change(change *pb.ChangeControl, reply replica.Answer[*pb.ControlState]) {
+	if !r.leader.Suspect() {
+		r.revokeKeptKeys()
+	} else if change.GetRevokeKey() != nil && r.leader.Version() >= topology.SeventhVersion {
+		r.keepKeyRevoke(change, reply)
+		return
+	}
 	id := changeEventID(r.proposed, change)
 	if r.hasTaken(id) {
 		r.answerRepeat(reply)
@@ -145,10 +155,10 @@ func (r *role) propose(entry *pb.ControlEntry, applied func()) {
 	})
 }
 
-// Step ends old holds, and answers the watches that have news or have waited long enough.
+// Step ends old holds, makes the kept cuts, and answers the watches that have news or have waited long enough.
 func (r *role) Step() replica.Instant {
 	now, version := r.leader.Now(), r.machine.state().Version
-	wake := min(r.expireHolds(now), r.dropSilentEdges(now))
+	wake := min(r.expireHolds(now), r.dropSilentEdges(now), r.makeKeptCuts(now))
 	var due []watch
 	held := r.watches[:0]
 	for _, w := range r.watches {

@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // CreateKey implements apiv1.ClusterServer.
@@ -31,7 +32,10 @@ func (s *Server) CreateKey(ctx context.Context, request *apiv1.CreateKeyRequest)
 func (s *Server) RevokeKey(ctx context.Context, request *apiv1.RevokeKeyRequest) (*apiv1.KeyChange, error) {
 	change := &pb.ChangeControl{Change: &pb.ChangeControl_RevokeKey{RevokeKey: request}}
 	err := s.require(ctx, access.Operator)
-	if err != nil && !control.RevokedItself(s.config.Cache.State(), rpc.Key(ctx), request.Name) {
+	// While keys are in doubt, the control group judges the caller, and keeps the revoke.
+	inDoubt, _ := s.config.Cache.AuthorizeInDoubt(rpc.Key(ctx), access.Operator)
+	keeps := inDoubt != "" && s.config.Cache.Map().ClusterVersion() >= topology.SeventhVersion
+	if err != nil && !keeps && !control.RevokedItself(s.config.Cache.State(), rpc.Key(ctx), request.Name) {
 		return nil, err
 	}
 	return s.changeKey(ctx, request.Name, change)

@@ -20,7 +20,10 @@ import (
 // Renew implements apiv1.AuthorityServer.
 func (a *Server) Renew(ctx context.Context, r *apiv1.RenewRequest) (*apiv1.RenewResponse, error) {
 	actor, err := a.authorize(ctx, access.Issuer)
-	if err := cmp.Or(err, checkRoot(r.Root), limits.OptionalText("sender", r.Sender, limits.RequestID)); err != nil {
+	if err != nil {
+		return a.renewInDoubt(ctx, r, err)
+	}
+	if err := cmp.Or(checkRoot(r.Root), limits.OptionalText("sender", r.Sender, limits.RequestID)); err != nil {
 		return nil, err
 	}
 	if (r.Sender == "") != (r.Sequence == 0) {

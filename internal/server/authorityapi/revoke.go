@@ -55,11 +55,14 @@ func (a *Server) hearsEach(l listener) bool {
 func (a *Server) revoke(ctx context.Context, r *apiv1.RevokeRequest, tell listener) (*apiv1.RevokeResponse, error) {
 	ctx = a.withStanding(ctx)
 	actor, err := a.authorize(ctx, access.Revoker, access.LimitedRevoker)
-	if err := cmp.Or(err, checkRevoke(r)); err != nil {
+	if err != nil {
+		return nil, a.keepRevoke(ctx, r, err)
+	}
+	if err := checkRevoke(r); err != nil {
 		return nil, err
 	}
 	until := time.Now().Add(waitOf(ctx, r.WaitMs))
-	targets, err := a.targetsOrBlock(ctx, r, actor)
+	targets, err := a.targetsOrCutInDoubt(ctx, r, actor)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +109,7 @@ func nextWait(until time.Time) time.Duration {
 func (a *Server) await(
 	ctx context.Context, shard *topology.Group, roots []*apiv1.RootEpoch, wait time.Duration,
 ) ([]*apiv1.Revocation, error) {
-	request := &pb.Await{Roots: roots, WaitMs: uint32(wait.Milliseconds())}
+	request := &pb.Await{Roots: roots, WaitMs: uint32(wait.Milliseconds()), InDoubt: doubtOf(ctx) != nil}
 	return a.revocations(ctx, request, &relay.Call{To: shard, Holds: wait}, len(roots))
 }
 

@@ -50,6 +50,8 @@ type Config struct {
 	FindPasses, OutlastPasses func(context.Context, *pb.ControlState, topology.Scope) []string
 	// GatherTraffic returns the parts for traffic.Merge.
 	GatherTraffic func(context.Context, *apiv1.GetTopRequest) map[string]*apiv1.Top
+	// AuthorizeInDoubt is that of control.Cache. It may be nil.
+	AuthorizeInDoubt func(key string, role access.Role) (actor string, version uint64)
 	// Leased is as in spawnapi.Config.
 	Leased func() (*topology.Map, bool)
 	// Sinks lists and settles permits at the services' partitions.

@@ -219,10 +219,14 @@ func (a *Server) pin(ctx context.Context, claim pinClaim, roots []ident.Root) ([
 	if a.ordersRequests() {
 		request.Actor = claim.actor
 	}
+	request.InDoubt = doubtOf(ctx) != nil
 	call := &relay.Call{To: a.shardOf(claim.requestID), Writes: len(roots) > 0, Urgent: true}
 	stored, err := relay.Ask(ctx, a.config.Caller, request, call)
 	if err != nil {
 		return nil, err
+	}
+	if stored.InDoubt {
+		doubtOf(ctx).met.Store(true)
 	}
 	pinned := make([]ident.Root, len(stored.Roots))
 	for i, key := range stored.Roots {

@@ -2063,7 +2063,9 @@ type ControlEntry struct {
 	// From version 6.
 	Scrub *Scrub `protobuf:"bytes,210,opt,name=scrub,proto3" json:"scrub,omitempty"`
 	// From version 6. The events of a Repair.
-	Moves         []*apiv1.AuditEvent `protobuf:"bytes,300,rep,name=moves,proto3" json:"moves,omitempty"`
+	Moves []*apiv1.AuditEvent `protobuf:"bytes,300,rep,name=moves,proto3" json:"moves,omitempty"`
+	// From version 7.
+	Kept          *KeptCutsChange `protobuf:"bytes,730,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2136,6 +2138,13 @@ func (x *ControlEntry) GetScrub() *Scrub {
 func (x *ControlEntry) GetMoves() []*apiv1.AuditEvent {
 	if x != nil {
 		return x.Moves
+	}
+	return nil
+}
+
+func (x *ControlEntry) GetKept() *KeptCutsChange {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -2596,7 +2605,7 @@ var File_rootfence_internal_v1_control_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a!rootfence/internal/v1/fleet.proto\x1a#rootfence/internal/v1/observe.proto\x1a#rootfence/internal/v1/signals.proto\x1a!rootfence/internal/v1/scrub.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1drootfence/v1/identities.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x17rootfence/v1/sink.proto\x1a\x16rootfence/v1/top.proto\x1a\x1brootfence/v1/webhooks.proto\"\x86\b\n" +
+	"#rootfence/internal/v1/control.proto\x12\x15rootfence.internal.v1\x1a!rootfence/internal/v1/fleet.proto\x1a$rootfence/internal/v1/keptcuts.proto\x1a#rootfence/internal/v1/observe.proto\x1a!rootfence/internal/v1/scrub.proto\x1a#rootfence/internal/v1/signals.proto\x1a\x1arootfence/v1/cluster.proto\x1a\x1drootfence/v1/identities.proto\x1a\x1crootfence/v1/providers.proto\x1a\x1brootfence/v1/settings.proto\x1a\x17rootfence/v1/sink.proto\x1a\x16rootfence/v1/top.proto\x1a\x1brootfence/v1/webhooks.proto\"\x86\b\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
@@ -2746,14 +2755,15 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\"M\n" +
 	"\vRecordEvent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
-	"\x05event\x18\x02 \x01(\v2\x18.rootfence.v1.AuditEventR\x05event\"\x92\x02\n" +
+	"\x05event\x18\x02 \x01(\v2\x18.rootfence.v1.AuditEventR\x05event\"\xce\x02\n" +
 	"\fControlEntry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\x05state\x18\x02 \x01(\v2#.rootfence.internal.v1.ControlStateR\x05state\x12.\n" +
 	"\x05event\x18\x03 \x01(\v2\x18.rootfence.v1.AuditEventR\x05event\x12\x19\n" +
 	"\bevent_id\x18\x04 \x01(\tR\aeventId\x123\n" +
 	"\x05scrub\x18\xd2\x01 \x01(\v2\x1c.rootfence.internal.v1.ScrubR\x05scrub\x12/\n" +
-	"\x05moves\x18\xac\x02 \x03(\v2\x18.rootfence.v1.AuditEventR\x05moves\"\x89\x05\n" +
+	"\x05moves\x18\xac\x02 \x03(\v2\x18.rootfence.v1.AuditEventR\x05moves\x12:\n" +
+	"\x04kept\x18\xda\x05 \x01(\v2%.rootfence.internal.v1.KeptCutsChangeR\x04kept\"\x89\x05\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x129\n" +
@@ -2879,10 +2889,11 @@ var file_rootfence_internal_v1_control_proto_goTypes = []any{
 	(*apiv1.Standby)(nil),               // 67: rootfence.v1.Standby
 	(*apiv1.AuditEvent)(nil),            // 68: rootfence.v1.AuditEvent
 	(*Scrub)(nil),                       // 69: rootfence.internal.v1.Scrub
-	(*apiv1.NodeStatus)(nil),            // 70: rootfence.v1.NodeStatus
-	(*apiv1.GetTopRequest)(nil),         // 71: rootfence.v1.GetTopRequest
-	(*apiv1.Top)(nil),                   // 72: rootfence.v1.Top
-	(*UncheckedEvent)(nil),              // 73: rootfence.internal.v1.UncheckedEvent
+	(*KeptCutsChange)(nil),              // 70: rootfence.internal.v1.KeptCutsChange
+	(*apiv1.NodeStatus)(nil),            // 71: rootfence.v1.NodeStatus
+	(*apiv1.GetTopRequest)(nil),         // 72: rootfence.v1.GetTopRequest
+	(*apiv1.Top)(nil),                   // 73: rootfence.v1.Top
+	(*UncheckedEvent)(nil),              // 74: rootfence.internal.v1.UncheckedEvent
 }
 var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	33, // 0: rootfence.internal.v1.ControlState.map:type_name -> rootfence.v1.ClusterMap
@@ -2944,23 +2955,24 @@ var file_rootfence_internal_v1_control_proto_depIdxs = []int32{
 	68, // 56: rootfence.internal.v1.ControlEntry.event:type_name -> rootfence.v1.AuditEvent
 	69, // 57: rootfence.internal.v1.ControlEntry.scrub:type_name -> rootfence.internal.v1.Scrub
 	68, // 58: rootfence.internal.v1.ControlEntry.moves:type_name -> rootfence.v1.AuditEvent
-	1,  // 59: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
-	70, // 60: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
-	14, // 61: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
-	30, // 62: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
-	13, // 63: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
-	29, // 64: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
-	28, // 65: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
-	27, // 66: rootfence.internal.v1.Probe.drain:type_name -> rootfence.internal.v1.Drain
-	71, // 67: rootfence.internal.v1.Probe.top_request:type_name -> rootfence.v1.GetTopRequest
-	72, // 68: rootfence.internal.v1.Probe.top:type_name -> rootfence.v1.Top
-	73, // 69: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
-	32, // 70: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	70, // 59: rootfence.internal.v1.ControlEntry.kept:type_name -> rootfence.internal.v1.KeptCutsChange
+	1,  // 60: rootfence.internal.v1.Probe.state:type_name -> rootfence.internal.v1.ControlState
+	71, // 61: rootfence.internal.v1.Probe.status:type_name -> rootfence.v1.NodeStatus
+	14, // 62: rootfence.internal.v1.Probe.trial:type_name -> rootfence.internal.v1.ServiceSettings
+	30, // 63: rootfence.internal.v1.Probe.note:type_name -> rootfence.internal.v1.ServiceNote
+	13, // 64: rootfence.internal.v1.Probe.proxy:type_name -> rootfence.internal.v1.ConfiguredProxy
+	29, // 65: rootfence.internal.v1.Probe.examination:type_name -> rootfence.internal.v1.Examination
+	28, // 66: rootfence.internal.v1.Probe.owed:type_name -> rootfence.internal.v1.OwedBound
+	27, // 67: rootfence.internal.v1.Probe.drain:type_name -> rootfence.internal.v1.Drain
+	72, // 68: rootfence.internal.v1.Probe.top_request:type_name -> rootfence.v1.GetTopRequest
+	73, // 69: rootfence.internal.v1.Probe.top:type_name -> rootfence.v1.Top
+	74, // 70: rootfence.internal.v1.OwedBound.unchecked:type_name -> rootfence.internal.v1.UncheckedEvent
+	32, // 71: rootfence.internal.v1.AuditCursor.read:type_name -> rootfence.internal.v1.AuditCursor.ReadEntry
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_control_proto_init() }
@@ -2969,9 +2981,10 @@ func file_rootfence_internal_v1_control_proto_init() {
 		return
 	}
 	file_rootfence_internal_v1_fleet_proto_init()
+	file_rootfence_internal_v1_keptcuts_proto_init()
 	file_rootfence_internal_v1_observe_proto_init()
-	file_rootfence_internal_v1_signals_proto_init()
 	file_rootfence_internal_v1_scrub_proto_init()
+	file_rootfence_internal_v1_signals_proto_init()
 	file_rootfence_internal_v1_control_proto_msgTypes[16].OneofWrappers = []any{
 		(*ChangeControl_AddNode)(nil),
 		(*ChangeControl_MoveReplica)(nil),

@@ -18,6 +18,7 @@ func (*RecordEvent) ReplyType() *Empty          { return nil }
 
 func (*FindEdgesBehind) ReplyType() *EdgesBehind { return nil }
 
+func (*KeepCut) ReplyType() *Empty                               { return nil }
 func (*NoteToolServer) ReplyType() *apiv1.NoteToolServerResponse { return nil }
 func (*NoteSecrets) ReplyType() *apiv1.NoteSecretsResponse       { return nil }
 

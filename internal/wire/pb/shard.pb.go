@@ -894,7 +894,9 @@ type Await struct {
 	Roots  []*commonv1.RootEpoch  `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
 	WaitMs uint32                 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// As in Cut.
-	UntilFirst    bool `protobuf:"varint,390,opt,name=until_first,json=untilFirst,proto3" json:"until_first,omitempty"`
+	UntilFirst bool `protobuf:"varint,390,opt,name=until_first,json=untilFirst,proto3" json:"until_first,omitempty"`
+	// As in a Pin's request.
+	InDoubt       bool `protobuf:"varint,730,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -946,6 +948,13 @@ func (x *Await) GetWaitMs() uint32 {
 func (x *Await) GetUntilFirst() bool {
 	if x != nil {
 		return x.UntilFirst
+	}
+	return false
+}
+
+func (x *Await) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
 	}
 	return false
 }
@@ -1186,7 +1195,10 @@ type Pin struct {
 	// From version 7: the only key that may use the id. If it is empty, any may.
 	Actor string `protobuf:"bytes,700,opt,name=actor,proto3" json:"actor,omitempty"`
 	// From version 7, in the pin of a root's renewals by one sender: the highest sequence so far.
-	Sequence      uint64 `protobuf:"varint,701,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,701,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// From version 7, and never stored. In a request: a shard that waits for the archive should serve it.
+	// In a reply: the shard does wait.
+	InDoubt       bool `protobuf:"varint,730,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1254,6 +1266,13 @@ func (x *Pin) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *Pin) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
 }
 
 // Finds the epochs that match and whose revoke has not ended. Reply: RootPage.
@@ -2513,12 +2532,13 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12 \n" +
 	"\vuntil_first\x18\x86\x03 \x01(\bR\n" +
-	"untilFirst\"q\n" +
+	"untilFirst\"\x8d\x01\n" +
 	"\x05Await\x12-\n" +
 	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12 \n" +
 	"\vuntil_first\x18\x86\x03 \x01(\bR\n" +
-	"untilFirst\"\"\n" +
+	"untilFirst\x12\x1a\n" +
+	"\bin_doubt\x18\xda\x05 \x01(\bR\ainDoubt\"\"\n" +
 	"\n" +
 	"CheckRoots\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\"I\n" +
@@ -2532,14 +2552,15 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\tsuspended\x18d \x03(\rR\tsuspended\x128\n" +
 	"\astopped\x18\x90\x03 \x03(\v2\x1d.rootfence.internal.v1.SubsetR\astopped\x12\x1b\n" +
 	"\bstopping\x18\x91\x03 \x03(\rR\bstopping\x12:\n" +
-	"\bstanding\x18\xa4\x03 \x01(\v2\x1d.rootfence.v1.CarrierStandingR\bstanding\"\x8a\x01\n" +
+	"\bstanding\x18\xa4\x03 \x01(\v2\x1d.rootfence.v1.CarrierStandingR\bstanding\"\xa6\x01\n" +
 	"\x03Pin\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
 	"\bselector\x18\x02 \x01(\fR\bselector\x12\x14\n" +
 	"\x05roots\x18\x03 \x03(\fR\x05roots\x12\x15\n" +
 	"\x05actor\x18\xbc\x05 \x01(\tR\x05actor\x12\x1b\n" +
-	"\bsequence\x18\xbd\x05 \x01(\x04R\bsequence\"\xbe\x01\n" +
+	"\bsequence\x18\xbd\x05 \x01(\x04R\bsequence\x12\x1a\n" +
+	"\bin_doubt\x18\xda\x05 \x01(\bR\ainDoubt\"\xbe\x01\n" +
 	"\vSelectRoots\x12F\n" +
 	"\x06labels\x18\x01 \x03(\v2..rootfence.internal.v1.SelectRoots.LabelsEntryR\x06labels\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x14\n" +

@@ -6,6 +6,6 @@ Status: fixed.
 
 **Cause.** It is fault 2 in [the account of that attempt](no-revoke-while-store-is-down.md#how-it-broke).
 
-**Fix.** Nodes no longer keep revokes, so the bug that the attempt was meant for is open again.
+**Fix.** Nodes no longer keep revokes, and the control group does, by the design in that account.
 
 **Test.** The case `disks/key-outruns-its-kept-revoke`.

@@ -1,14 +1,26 @@
 # A root acts after the wait for the archive, although its revoke came during the wait
 
-Status: open.
+Status: fixed in part.
 
 **Found by** a tester of disks. The authority lost power while the archive's store was down. The revokes of a root and of a key got `UNAVAILABLE`, and both acted when the store came back. No answer was false. The nodes' logs did not say why they waited.
 
 **Cause.** While the control group [may be on old disks](../../keys-on-old-disks.md), no key is believed, and nothing keeps a refused revoke. Keys and views come back at the same moment, so an agent's retry can beat the operator's.
 
-**What has changed.** A node logs the wait after 2 s, and logs its end. That is all that remains of the attempt below, which was never released.
+**Fix.** The control group keeps revokes in its own log, which gives them one order and outlasts a restart.
 
-## The attempt
+- It judges each caller at once, by its keys less those whose revokes it has kept. On current disks that is right. Old disks are never cleared, so what they have kept is never made.
+- It keeps only exact epochs that exist, so a late or repeated cut reaches nothing newer. A root without an epoch is resolved and pinned when the call comes, if one shard has both the root and the request id. Old disks then take the pin with them.
+- Once it is cleared, it revokes the keys, sends the cuts, and tells the nodes that it still waits until they are made, or for 5 s. It goes on sending a cut to a shard that is down.
+- If only a shard waits, it takes those same cuts at once.
+- `rootfence revoke ROOT` sends its roots without a preview if the cluster waits.
+
+A node also logs the wait after 2 s, and logs its end.
+
+**Cost.** A new record in the control group, from cluster version 7. A kept revoke gets `OUTCOME_UNKNOWN` in place of `UNAVAILABLE`. A shard that is down when the wait ends prolongs it by 5 s, if it has a kept cut.
+
+**Open.** A revoke by selector or by a limited key, one of the newest epochs of several shards, a suspension and a stop are still refused. A selection from old disks could be pinned at a sound shard, and a retry would then be acknowledged for too few roots. A shard that stays down past those 5 s can renew a view just before its cut arrives.
+
+## The first attempt, which was never released
 
 The node that took a revoke during the wait kept the request in memory, if its own disk knew the caller's key, and answered `OUTCOME_UNKNOWN`. A goroutine for each request tried it again every 100 ms with that key, until it was made or refused for good. Meanwhile the node sent a new request, `HoldViews`, to every shard that the revoke might reach. Their leaders renewed no view, and took no new root, resume or rebind, until the node released them or had been silent for 10 s. The same code went on trying any cut that a shard had not confirmed.
 
@@ -29,7 +41,7 @@ The first two are wrong cuts, which cannot be taken back. They are worse than a 
 
 The wrong guess was that a retry by the node is as harmless as a retry by the caller. A caller stops retrying once the incident is over, and knows the order of its own calls. The node knew neither.
 
-## What the next design must do
+## What it asked of the next design
 
 - Fix what a revoke may reach when it is taken. It must never cut an epoch that began later, however long a node pauses.
 - Make kept revokes in one order across all nodes, and judge each key at its place in that order. A key whose revoke is kept must cut nothing and create no key afterwards.
@@ -39,4 +51,4 @@ The wrong guess was that a retry by the node is as harmless as a retry by the ca
 
 Two simpler ways were set aside. Cutting at once, as 0.5.0 did, lets a key cut that old disks have brought back. Having the shards ask every node before their first view would stop them whenever one node is down.
 
-**Test.** The case `disks/no-revoke-while-store-is-down` and the case of fault 5 are expected to fail. The case of fault 6 is marked `sometimes`, since it found no waiting shard in one of two runs. The cases of faults 1 to 4 must be right, and guard the next attempt.
+**Tests.** `TestKeptRevokesAreJudgedInOrderAndMadeOnlyOnceTheGroupIsCleared`, `TestAShardThatIsDownProlongsTheWaitOnlyBrieflyAndStillGetsItsCut`, `TestASuspectShardTakesEachStepOfARevokeThatIsMarkedAsInDoubt`, the case `disks/no-revoke-while-store-is-down`, and the cases of the six faults. The case `disks/revoke-by-label-is-not-kept` is expected to fail.

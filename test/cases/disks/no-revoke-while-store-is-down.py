@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The authority loses power while the archive's store is down. An operator revokes a root and a leaked key, and the store
 then returns. The root's agent, which has kept retrying, should not get to act. --control restarts only one authority node."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """The authority loses power while the store of the archive is down, and the operator runs `rootfence revoke`.
 The root should not act when the store returns. --control sends the same revoke through the API."""
 

@@ -1,5 +1,5 @@
-# mark: sometimes
-"""Most members of one shard restart while the store of the archive is down, and the control group keeps its majority.
+# mark: by-hand
+"""The members of one shard restart while the store of the archive is down, and the control group keeps its majority.
 Roots of that shard are revoked in three ways. None should act when the store returns. --control restarts one member."""
 
 from rig import *
@@ -12,7 +12,8 @@ def main(folder):
     m = c.must("authority", "Cluster/GetMap", {})["map"]
     name = {n["id"]: n["name"] for n in m["nodes"]}
     control = next(g for g in m["groups"] if g["name"] == "control")["members"]
-    outside = [n for i, n in name.items() if n.startswith("authority") and i not in control]
+    shards = (g["members"] for g in m["groups"] if g["kind"] == "authority")
+    members = [name[i] for i in next(ids for ids in shards if len(set(ids) & set(control)) <= 1)]
     forms = {
         "exact": lambda root: {"roots": [{"root": root, "epoch": 1}]},
         "exact-with-id": lambda root: {"roots": [{"root": root, "epoch": 1}], "requestId": root},
@@ -21,7 +22,7 @@ def main(folder):
     carriers = {f"run-{i}": c.spawn(c.root(f"run-{i}", ["payments"]), ["payments"]) for i in range(24)}
     await_archived(archive, c.trust)
     os.rename(archive, archive + ".away")
-    restarted = outside[: 1 if CONTROL else 2]
+    restarted = members[: 1 if CONTROL else 3]
     c.stop(*restarted)
     c.start(*restarted)
     c.local.conns = {}

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Two of three authority nodes are upgraded, and the third, of 0.5.0, leads the shard. They lose power while the archive's
 store is down. An issuer keeps renewing its root, through the upgraded nodes. The root must be live when the store is back.
 

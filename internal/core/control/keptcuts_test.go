@@ -1,0 +1,133 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/store"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
+)
+
+// waitingGroup is a control group whose one shard notes the cuts that it takes.
+type waitingGroup struct {
+	countingLeader
+	machine   *machine
+	role      replica.Role
+	pending   []func()
+	shardDown bool
+	cut       []string
+}
+
+func newWaitingGroup(t *testing.T, keys ...*pb.ChangeControl) *waitingGroup {
+	db := must.Get(store.NewMemory().Open("state"))
+	g := &waitingGroup{machine: Open(after(t, keys...))(nil, db).(*machine)}
+	g.suspect = true
+	g.elect()
+	return g
+}
+
+func (g *waitingGroup) elect()                    { g.role = g.machine.Lead(g) }
+func (g *waitingGroup) Version() topology.Version { return topology.HighestVersion }
+func (g *waitingGroup) Map() *topology.Map        { return must.Get(topology.New(testState().Map)) }
+func (g *waitingGroup) Read(ready func())         { g.pending = append(g.pending, ready) }
+
+func (g *waitingGroup) Propose(data []byte, applied func(any)) {
+	g.Read(func() { applied(g.machine.Apply(replica.Entry{Version: g.Version(), Data: data})) })
+}
+
+func (g *waitingGroup) Call(_ topology.GroupID, request proto.Message, _ replica.CallOptions, done replica.Reply) {
+	g.Read(func() {
+		if g.shardDown {
+			done(nil, reason.Unavailable)
+			return
+		}
+		for _, root := range request.(*pb.Cut).Roots {
+			g.cut = append(g.cut, ident.Root(root).Name())
+		}
+		done(&pb.Revocations{}, nil)
+	})
+}
+
+func (g *waitingGroup) pass(d time.Duration) {
+	g.now += d
+	for g.role.Step(); len(g.pending) > 0; g.role.Step() {
+		next := g.pending[0]
+		g.pending = g.pending[1:]
+		next()
+	}
+}
+
+func (g *waitingGroup) ask(request proto.Message) (answer proto.Message, err error) {
+	g.role.Request(request, func(m proto.Message, failure error) { answer, err = m, failure })
+	g.pass(0)
+	return answer, err
+}
+
+func (g *waitingGroup) keep(actor, root string) reason.Reason {
+	roots := [][]byte{[]byte(ident.NewRoot(root, 1))}
+	_, err := g.ask(&pb.KeepCut{ControlVersion: g.machine.state().Version, Actor: actor, Roots: roots})
+	return reason.Of(err)
+}
+
+func (g *waitingGroup) prolongsWait() bool {
+	return must.Get(g.ask(&pb.WatchControl{})).(*pb.ControlState).Suspect
+}
+
+func TestKeptRevokesAreJudgedInOrderAndMadeOnlyOnceTheGroupIsCleared(t *testing.T) {
+	leaked := access.NewKey()
+	g := newWaitingGroup(t, createKey("leaked", leaked, "operator"), createKey("pager", access.NewKey(), "revoker"))
+	before := g.machine.state()
+	refusal := func(change *pb.ChangeControl) reason.Reason {
+		_, err := g.ask(change)
+		return reason.Of(err)
+	}
+	got := []reason.Reason{
+		g.keep("leaked", "earlier"), refusal(revokeKey("leaked")), g.keep("leaked", "later"),
+		refusal(by(leaked, revokeKey("pager"))), refusal(by(access.NewKey(), revokeKey("pager"))),
+		refusal(revokeKey("newer-than-the-disks")), g.keep("pager", "run"), g.keep("pager", "run"),
+	}
+	const no = reason.Unavailable
+	if want := []reason.Reason{"", reason.OutcomeUnknown, no, no, no, no, "", ""}; !slices.Equal(got, want) {
+		t.Fatalf("the answers are %q, and not %q", got, want)
+	}
+	g.elect()
+	if g.pass(time.Hour); len(g.cut) > 0 || !proto.Equal(g.machine.state(), before) {
+		t.Fatalf("a suspect group has cut %q, or changed its state", g.cut)
+	}
+	g.suspect = false
+	if why := refusal(by(leaked, createKey("heir", access.NewKey(), "operator"))); why != reason.Unauthenticated {
+		t.Errorf("the first change after the wait, by the revoked key, got %q", why)
+	}
+	if !slices.Equal(g.cut, []string{"earlier", "run"}) || g.prolongsWait() ||
+		FindKey(g.machine.state(), "pager").Key.RevokedBy != "" {
+		t.Errorf("it has cut %q, and is left with %v and %v", g.cut, g.machine.kept(), g.machine.state().Keys)
+	}
+}
+
+func TestAShardThatIsDownProlongsTheWaitOnlyBrieflyAndStillGetsItsCut(t *testing.T) {
+	g := newWaitingGroup(t)
+	if why := g.keep("pager", "run"); why != "" {
+		t.Fatal(why)
+	}
+	g.suspect, g.shardDown = false, true
+	if g.pass(time.Second); !g.prolongsWait() {
+		t.Fatal("the wait ended before the cut")
+	}
+	g.pass(keptCutPatience)
+	if g.elect(); g.prolongsWait() {
+		t.Fatal("one shard holds up the others for good")
+	}
+	g.shardDown = false
+	if g.pass(time.Hour); !slices.Equal(g.cut, []string{"run"}) || len(g.machine.kept().Cuts) > 0 {
+		t.Errorf("it has cut %q, and still keeps %v", g.cut, g.machine.kept())
+	}
+}
