@@ -52,10 +52,20 @@ export function fencedProcessor<Data, Result, Name extends string>(
 
 function keepToken(job: Job, token: () => Promise<string | undefined>): void {
   const updateData = job.updateData.bind(job);
-  job.updateData = async (next) => {
-    await updateData({ ...next, rootfence: await token() });
-    job.data = next;
+  let updated: Promise<unknown> = Promise.resolve();
+  job.updateData = (next) => {
+    const update = token().then(async (rootfence) => {
+      await updateData({ ...next, rootfence });
+      job.data = next;
+    });
+    updated = Promise.allSettled([updated, update]).then(() => {});
+    return update;
   };
+  // An update first reads the token. A call that starts the job must not overtake it, or a worker gets the old data.
+  for (const name of ["promote", "changeDelay", "retry"] as const) {
+    const start: ((...args: never[]) => Promise<void>) | undefined = job[name]?.bind(job);
+    if (start) job[name] = (...args: unknown[]) => updated.then(() => start(...(args as never[])));
+  }
 }
 
 async function storedToken(queue: Adding, id: string): Promise<string | undefined> {
