@@ -2,8 +2,10 @@
 """A child whose start met a suspension starts soon after the resume, however long that took.
 
 The worker runs no activities, and the resume comes as the seventh pause begins, which is of 64 s.
-With --control the worker runs activities too.
+With --control the worker runs activities too. With --typescript the only sweeper is in a TypeScript process.
 """
+
+import sys
 
 import rig as parts
 from rig import CONTROL, main, wait_for
@@ -28,7 +30,9 @@ def body(rig):
         parts.GO_WORKER = parts.GO_WORKER.replace("worker.Options{", "worker.Options{LocalActivityWorkerOnly: true, ")
     rig.temporal_server()
     workers = rig.build_go(GO)
-    workers.work()
+    if "--typescript" in sys.argv:
+        rig.build_ts("export async function Idle() {}").work("other")
+    workers.work(NO_SWEEP="1" * ("--typescript" in sys.argv))
     workers.start(rig.root("run"), "parent", "Parent", "")
     rig.cli("suspend", "run", "--reason", "a pause")
     rig.signal("parent", "go")
