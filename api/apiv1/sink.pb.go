@@ -1177,14 +1177,16 @@ type NoteSecretsResponse struct {
 	HasAccessTokens bool `protobuf:"varint,6,opt,name=has_access_tokens,json=hasAccessTokens,proto3" json:"has_access_tokens,omitempty"`
 	// Those in use were not recorded, since the record has no room until EndSecrets.
 	Full bool `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`
-	// The next three answer access_tokens. This says that no other service has recorded an OAuth token.
+	// The next three answer access_tokens. This says that no other service searches its answers for OAuth tokens.
 	AloneWithTokens bool `protobuf:"varint,8,opt,name=alone_with_tokens,json=aloneWithTokens,proto3" json:"alone_with_tokens,omitempty"`
-	// Other services' valid tokens that have a trace.
+	// Those valid tokens with a trace whose text the caller need not have: other services', and those before EndSecrets.
 	SiblingTokens []*SiblingToken `protobuf:"bytes,10,rep,name=sibling_tokens,json=siblingTokens,proto3" json:"sibling_tokens,omitempty"`
 	// No other service has a valid token without a trace.
 	SiblingsAreTraced bool `protobuf:"varint,11,opt,name=siblings_are_traced,json=siblingsAreTraced,proto3" json:"siblings_are_traced,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Another service has recorded an OAuth token, so the caller must ask with access_tokens. It is set from version 7.
+	SiblingsHaveTokens bool `protobuf:"varint,12,opt,name=siblings_have_tokens,json=siblingsHaveTokens,proto3" json:"siblings_have_tokens,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NoteSecretsResponse) Reset() {
@@ -1283,6 +1285,13 @@ func (x *NoteSecretsResponse) GetSiblingTokens() []*SiblingToken {
 func (x *NoteSecretsResponse) GetSiblingsAreTraced() bool {
 	if x != nil {
 		return x.SiblingsAreTraced
+	}
+	return false
+}
+
+func (x *NoteSecretsResponse) GetSiblingsHaveTokens() bool {
+	if x != nil {
+		return x.SiblingsHaveTokens
 	}
 	return false
 }
@@ -1874,7 +1883,7 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x05marks\x18\x03 \x01(\fR\x05marks\"`\n" +
 	"\fSiblingToken\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12.\n" +
-	"\x05trace\x18\x02 \x01(\v2\x18.rootfence.v1.TokenTraceR\x05trace\"\x95\x03\n" +
+	"\x05trace\x18\x02 \x01(\v2\x18.rootfence.v1.TokenTraceR\x05trace\"\xc7\x03\n" +
 	"\x13NoteSecretsResponse\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\fR\x04salt\x12\x1a\n" +
 	"\brecorded\x18\x02 \x03(\fR\brecorded\x12\x18\n" +
@@ -1886,7 +1895,8 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x11alone_with_tokens\x18\b \x01(\bR\x0faloneWithTokens\x12A\n" +
 	"\x0esibling_tokens\x18\n" +
 	" \x03(\v2\x1a.rootfence.v1.SiblingTokenR\rsiblingTokens\x12.\n" +
-	"\x13siblings_are_traced\x18\v \x01(\bR\x11siblingsAreTracedJ\x04\b\t\x10\n" +
+	"\x13siblings_are_traced\x18\v \x01(\bR\x11siblingsAreTraced\x120\n" +
+	"\x14siblings_have_tokens\x18\f \x01(\bR\x12siblingsHaveTokensJ\x04\b\t\x10\n" +
 	"\"r\n" +
 	"\x10UnfencedProgress\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x16\n" +

@@ -72,6 +72,8 @@ type register struct {
 	// version is the cluster's, or 0 before version 7. hasTokens says that the record has OAuth tokens.
 	version   topology.Version
 	hasTokens bool
+	// siblingsHaveTokens says that another service's record has some.
+	siblingsHaveTokens bool
 	// askedAt is when the last comparison ended. asking is closed when the one under way does.
 	askedAt time.Time
 	asking  chan struct{}
@@ -258,6 +260,7 @@ func (k *Keeper) ask(lent []entry) (missing bool) {
 	k.mu.Lock()
 	if err == nil {
 		r.version, r.hasTokens = max(r.version, topology.Version(answer.ClusterVersion)), answer.HasAccessTokens
+		r.siblingsHaveTokens = r.siblingsHaveTokens || answer.SiblingsHaveTokens
 	}
 	switch {
 	case err != nil:

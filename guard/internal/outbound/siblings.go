@@ -2,12 +2,14 @@ package outbound
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // Several services may stand before one API, which may quote the OAuth token of one to the agents of another.
@@ -17,7 +19,7 @@ import (
 // endingSize is how many of a token's last bytes its trace has a hash of.
 const endingSize = 8
 
-var errSiblingsToken = errors.New("it quotes another service's OAuth token")
+var errSiblingsToken = errors.New("it quotes an OAuth token of another service, or one that this proxy has lost")
 
 // endingOf is short, so that it tells little of a token. Clusters store these, so it must never change.
 func endingOf(text []byte) uint16 {
@@ -58,6 +60,38 @@ func siblingsIn(answer *apiv1.NoteSecretsResponse) siblingTokens {
 		s.endings[uint16(t.Trace.GetEnding())], s.shortest = true, min(s.shortest, int(t.Trace.GetLength()))
 	}
 	return s
+}
+
+// confirmSiblings is confirmTokens for a keeper without OAuth. That needs the control group for its answers only
+// if it has a secret, and once another service has used OAuth.
+func (k *Keeper) confirmSiblings(ctx context.Context) error {
+	r := &k.register
+	if r.version < topology.SeventhVersion || len(k.inUse(k.current.file)) == 0 {
+		return nil
+	}
+	if !r.siblingsHaveTokens {
+		k.askNodeAboutSiblings(ctx)
+	}
+	if !r.siblingsHaveTokens {
+		return nil
+	}
+	answer, err := k.noteTokens(ctx, &apiv1.AccessTokens{})
+	if err == nil {
+		k.learnSiblings(answer)
+	}
+	return err
+}
+
+// askNodeAboutSiblings goes by a node's copy of the record, and does without an answer, so that a cluster without
+// OAuth outlasts its control group. It gives up the lock meanwhile.
+func (k *Keeper) askNodeAboutSiblings(ctx context.Context) {
+	note := k.register.note
+	k.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, newsLife/4)
+	answer, _ := note(ctx, &apiv1.NoteSecretsRequest{})
+	cancel()
+	k.mu.Lock()
+	k.register.siblingsHaveTokens = k.register.siblingsHaveTokens || answer.GetSiblingsHaveTokens()
 }
 
 func (k *Keeper) learnSiblings(answer *apiv1.NoteSecretsResponse) {

@@ -64,11 +64,10 @@ func (k *Keeper) recordToken(g *grant, token string, expiry time.Time) bool {
 }
 
 // confirmTokens returns nil if the keeper has every token that is recorded. It gives up the lock meanwhile.
-// A service without OAuth does not need the control group for its answers.
 func (k *Keeper) confirmTokens(ctx context.Context) error {
 	hasMetOAuth := k.current.file.settings[oauthURL] != "" || len(k.live) > 0 || k.register.hasTokens
 	if !k.recordsTokens() || !hasMetOAuth {
-		return nil
+		return k.confirmSiblings(ctx)
 	}
 	for hasAskedPeers := false; ; hasAskedPeers = true {
 		tokens := &apiv1.AccessTokens{}

@@ -46,7 +46,7 @@ func noteAccessTokens(
 		if t.ExpiresMs <= now.UnixMilli() || bytes.Equal(t.Fingerprint, r.Next) {
 			continue
 		}
-		if live = append(live, t); !hasFingerprint(offered, t.Fingerprint) {
+		if live = append(live, t); !t.Released && !hasFingerprint(offered, t.Fingerprint) {
 			answer.Missing++
 		}
 	}
@@ -64,28 +64,60 @@ func noteAccessTokens(
 		changed.AccessTokens = live[:min(len(live), maxUpstreamSecrets)]
 		return answer, changed, nil
 	}
-	if len(live) > limits.AccessTokens {
+	if countUnreleased(live) > limits.AccessTokens {
 		return nil, nil, errTooManyTokens
 	}
 	next.Trace, changed.AccessTokens, answer.ClusterVersion = r.Trace, live, uint32(version)
 	return answer, changed, nil
 }
 
-// describeSiblings returns what a proxy must know of other services' tokens. Its API may quote those,
-// and services do not tell each other their secrets.
+func countUnreleased(tokens []*pb.AccessToken) (count int) {
+	for _, t := range tokens {
+		if !t.Released {
+			count++
+		}
+	}
+	return count
+}
+
+// released returns what stays of a record's tokens after EndSecrets. To bound the record, it drops some of those that
+// an earlier EndSecrets has released, beginning with the first to expire.
+func released(tokens []*pb.AccessToken) (kept []*pb.AccessToken) {
+	roomForEarlier := limits.AccessTokens
+	for _, t := range tokens {
+		if t.Released {
+			if roomForEarlier--; roomForEarlier < 0 {
+				continue
+			}
+		}
+		t = proto.CloneOf(t)
+		t.Released, kept = true, append(kept, t)
+	}
+	return kept
+}
+
+// siblingsHaveTokens counts expired tokens too, since the next one may come at any moment.
+func siblingsHaveTokens(state *pb.ControlState, service string) bool {
+	return slices.ContainsFunc(state.UpstreamSecrets, func(other *pb.UpstreamSecrets) bool {
+		return other.Service != service && len(other.AccessTokens) > 0
+	})
+}
+
+// describeSiblings returns what a proxy must know of the tokens whose text it need not have. Its API may quote those.
+// They are other services', since services do not tell each other their secrets, and its own service's released ones.
 func describeSiblings(state *pb.ControlState, service string, now time.Time) *apiv1.NoteSecretsResponse {
+	d := &draft{ControlState: state}
 	answer := &apiv1.NoteSecretsResponse{AloneWithTokens: true, SiblingsAreTraced: true}
 	for _, other := range state.UpstreamSecrets {
-		if other.Service == service || len(other.AccessTokens) == 0 {
-			continue
-		}
+		isOwn := other.Service == service
 		// A call can outlast its service's tokens, and a token can outlast its service.
-		if (&draft{ControlState: state}).service(other.Service) != nil {
+		searches := len(other.AccessTokens) > 0 || d.clusterVersion() >= topology.SeventhVersion
+		if !isOwn && searches && d.service(other.Service) != nil {
 			answer.AloneWithTokens = false
 		}
 		for _, t := range other.AccessTokens {
 			switch {
-			case t.ExpiresMs <= now.UnixMilli():
+			case t.ExpiresMs <= now.UnixMilli(), isOwn && (!t.Released || t.Trace == nil):
 			case t.Trace == nil:
 				answer.SiblingsAreTraced = false
 			default:

@@ -66,6 +66,7 @@ func NoteSecrets(
 	answer := &apiv1.NoteSecretsResponse{Salt: salt}
 	if version >= topology.SeventhVersion {
 		answer.ClusterVersion, answer.HasAccessTokens = uint32(version), len(record.GetAccessTokens()) > 0
+		answer.SiblingsHaveTokens = siblingsHaveTokens(state, note.Service)
 	}
 	if !bytes.Equal(r.GetSalt(), salt) {
 		return answer, nil, nil
@@ -180,7 +181,8 @@ func (d *draft) setUpstreamSecrets(record *pb.UpstreamSecrets) {
 	d.UpstreamSecrets = append(slices.DeleteFunc(d.UpstreamSecrets, isOld), record)
 }
 
-// endSecrets empties a service's record. Its proxies and gateways then record again the secrets that they send.
+// endSecrets empties a service's record of secrets. Its proxies and gateways then record again those that they send.
+// An OAuth token is recorded only once, and may still be in use, so its trace stays until it expires.
 func (d *draft) endSecrets(name string) (*apiv1.AuditEvent, error) {
 	if err := d.clusterVersion().Require(topology.SixthVersion, "ending a service's former secrets"); err != nil {
 		return nil, err
@@ -189,10 +191,14 @@ func (d *draft) endSecrets(name string) (*apiv1.AuditEvent, error) {
 		return nil, reason.NotFound.Errorf("no external service is named %.60q; `rootfence status` lists them", name)
 	}
 	record := findUpstreamSecrets(d.ControlState, name)
-	if record.GetFormersEnded() && len(record.Fingerprints)+len(record.AccessTokens) == 0 {
+	count := len(record.GetFingerprints()) + countUnreleased(record.GetAccessTokens())
+	if record.GetFormersEnded() && count == 0 {
 		return nil, nil //nolint:nilnil // The change has been made.
 	}
-	d.setUpstreamSecrets(&pb.UpstreamSecrets{Service: name, FormersEnded: true, Salt: record.GetSalt()})
-	detail := fmt.Sprintf("%d were recorded", len(record.GetFingerprints())+len(record.GetAccessTokens()))
-	return &apiv1.AuditEvent{Action: "end-secrets", Target: name, Detail: detail}, nil
+	next := &pb.UpstreamSecrets{Service: name, FormersEnded: true, Salt: record.GetSalt()}
+	if d.clusterVersion() >= topology.SeventhVersion {
+		next.AccessTokens = released(record.GetAccessTokens())
+	}
+	d.setUpstreamSecrets(next)
+	return &apiv1.AuditEvent{Action: "end-secrets", Target: name, Detail: fmt.Sprintf("%d were recorded", count)}, nil
 }

@@ -625,7 +625,9 @@ type AccessToken struct {
 	Fingerprint []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	ExpiresMs   int64                  `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	// It is set from cluster version 7, unless the token's proxy runs release 0.6.0.
-	Trace         *apiv1.TokenTrace `protobuf:"bytes,4,opt,name=trace,proto3" json:"trace,omitempty"`
+	Trace *apiv1.TokenTrace `protobuf:"bytes,4,opt,name=trace,proto3" json:"trace,omitempty"`
+	// The owner has run EndSecrets since, so no proxy needs its text. It is set from cluster version 7.
+	Released      bool `protobuf:"varint,5,opt,name=released,proto3" json:"released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +681,13 @@ func (x *AccessToken) GetTrace() *apiv1.TokenTrace {
 		return x.Trace
 	}
 	return nil
+}
+
+func (x *AccessToken) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
 }
 
 // Reply: NoteSecretsResponse.
@@ -2646,12 +2655,13 @@ const file_rootfence_internal_v1_control_proto_rawDesc = "" +
 	"\rformers_ended\x18\x03 \x01(\bR\fformersEnded\x12\x12\n" +
 	"\x04salt\x18\x04 \x01(\fR\x04salt\x12G\n" +
 	"\raccess_tokens\x18\x05 \x03(\v2\".rootfence.internal.v1.AccessTokenR\faccessTokens\x12\x1a\n" +
-	"\bdoubtful\x18\x06 \x03(\fR\bdoubtful\"\x84\x01\n" +
+	"\bdoubtful\x18\x06 \x03(\fR\bdoubtful\"\xa0\x01\n" +
 	"\vAccessToken\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12.\n" +
-	"\x05trace\x18\x04 \x01(\v2\x18.rootfence.v1.TokenTraceR\x05traceJ\x04\b\x03\x10\x04\"c\n" +
+	"\x05trace\x18\x04 \x01(\v2\x18.rootfence.v1.TokenTraceR\x05trace\x12\x1a\n" +
+	"\breleased\x18\x05 \x01(\bR\breleasedJ\x04\b\x03\x10\x04\"c\n" +
 	"\vNoteSecrets\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12:\n" +
 	"\arequest\x18\x02 \x01(\v2 .rootfence.v1.NoteSecretsRequestR\arequest\"@\n" +

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """No fault. Two services stand before one API, whose log quotes OAuth tokens. One has a fixed key, and its agent reads
 the log. --control gives that service an OAuth client of its own."""
 

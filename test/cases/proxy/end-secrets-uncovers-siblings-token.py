@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """No fault. Two services with OAuth stand before one API, whose log quotes tokens. The owner of one replaces its client's
 secret, and runs `service end-secrets` for the former one. That service goes on sending its present token. An agent of the
 other reads the log, and uses that token after its revoke. --control leaves `end-secrets` out."""
