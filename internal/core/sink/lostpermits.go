@@ -61,7 +61,7 @@ func (m *machine) noteOpen(p *permit) {
 	row.Sequence = sequencesBefore(m.stream.Generation()) + sequencesPerGeneration/2 + p.attempt
 	row.SettledBy, row.Note = []byte("restore"), []byte("it was an open permit when its cluster was lost")
 	if p.stop != nil {
-		row.ExternalRef = p.publicRef()
+		row.ExternalRef = p.refInLedger(m.stream.Version())
 	}
 	m.stream.Note(notePermit, m.permitKey(p), ledger.AppendArchived(nil, p.root, &row))
 }

@@ -96,6 +96,14 @@ func (p *permit) row() ledger.Row {
 
 func (p *permit) publicRef() []byte { return []byte(externalref.Public(string(p.stop.ExternalRef))) }
 
+// refInLedger is publicRef for a row that auditors can read.
+func (p *permit) refInLedger(version topology.Version) []byte {
+	if version < topology.SeventhVersion {
+		return p.publicRef()
+	}
+	return []byte(externalref.ForAuditors(string(p.stop.ExternalRef)))
+}
+
 // Answers that open permits keep are stored with them, so they are bounded. The same
 // key gets IN_PROGRESS in place of an answer for which there was no room.
 const (

@@ -28,7 +28,7 @@ func (m *machine) settle(op *Op, s carrierRoots, at stamp, out *applied) Status 
 	row := &m.row
 	*row = open.rowAs(op.Outcome, at.timeMs)
 	if open.stop != nil && !op.Outcome.FreesKey() {
-		row.Result, row.ExternalRef = open.stop.Payload, open.publicRef()
+		row.Result, row.ExternalRef = open.stop.Payload, open.refInLedger(at.version)
 	}
 	if len(op.Payload) > 0 {
 		row.Result = op.Payload

@@ -41,7 +41,7 @@ func (a *Server) ListPermits(
 		return nil, err
 	}
 	for i, permit := range page.GetPermits() {
-		ref, scope := externalref.Public(permit.ExternalRef), externalref.Public(permit.VoidScope)
+		ref, scope := externalref.ForAuditors(permit.ExternalRef), externalref.ForAuditors(permit.VoidScope)
 		if ref != permit.ExternalRef || scope != permit.VoidScope {
 			// A partition shares one reply among all who ask the same, so the reply must not be changed.
 			page.Permits[i] = proto.CloneOf(permit)

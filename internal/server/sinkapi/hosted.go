@@ -220,11 +220,11 @@ func (h *hosted) holderToStore(given string) string {
 	return given
 }
 
-// blotReference hides secrets in the part of a reference that auditors see.
+// blotReference hides the secrets that no guard needs to read back. The others are hidden from rows and lists.
 func blotReference(ref string) []byte {
 	public := externalref.Public(ref)
 	// The proxy must read a job's path back, or it would ask about another job.
-	if blotted := revocation.Blot(public); blotted != public && !strings.HasPrefix(ref, externalref.Job) {
+	if blotted := revocation.BlotOwn(public); blotted != public && !strings.HasPrefix(ref, externalref.Job) {
 		ref = blotted + ref[len(public):]
 	}
 	return codec.BytesOf(ref)

@@ -94,7 +94,7 @@ type sentOp struct {
 func (r *request) add(id uint64, op *sink.Op, whole bool) {
 	if op.Kind == sink.Amend || op.Kind == sink.Settle && op.Outcome != ident.Open {
 		// Every settlement passes here, and this one makes a row.
-		op.ExternalRef = codec.BytesOf(externalref.Public(codec.View(op.ExternalRef)))
+		op.ExternalRef = codec.BytesOf(externalref.ForAuditors(codec.View(op.ExternalRef)))
 	}
 	d := r.draft
 	d.ops = append(d.ops, sentOp{id: id, at: uint32(len(d.data)), unleased: op.Unleased, whole: whole})

@@ -1,7 +1,11 @@
 // Package externalref has the external references that several packages share, and the private part of any.
 package externalref
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/rootfence/rootfence/internal/wire/revocation"
+)
 
 // WorkerFailed is the reference of a queued job's run that ended in the worker's own error. The job's next run
 // has another key, so this one must never be freed. Ledgers hold it, so it never changes.
@@ -18,6 +22,9 @@ func Public(ref string) string {
 	public, _, _ := strings.Cut(ref, privateMark)
 	return public
 }
+
+// ForAuditors returns a reference or a void scope without its private part, and with its secrets blotted.
+func ForAuditors(ref string) string { return revocation.Blot(Public(ref)) }
 
 // Private returns a reference's private part, or "".
 func Private(ref string) string {

@@ -19,6 +19,20 @@ func TestBlottedTextsKeepTheirLengthsAndStayDifferent(t *testing.T) {
 	}
 }
 
+func TestABlottedWebTokenKeepsOnlyItsHeaderAndLength(t *testing.T) {
+	const start = "POST /jobs/eyJhbGciOiJFZERTQSJ9."
+	seen := map[string]bool{}
+	for _, signature := range []string{"c2lnbmF0dXJl", "YW5vdGhlcg00"} {
+		text := start + "eyJzdWIiOiJhZGEifQ." + signature + "/status"
+		got := revocation.Blot(text)
+		if len(got) != len(text) || seen[got] || !strings.HasPrefix(got, start+"…") || strings.Contains(got, signature) ||
+			!strings.HasSuffix(got, "/status") || revocation.Blot(got) != got || revocation.BlotOwn(text) != text {
+			t.Errorf("%q became %q", text, got)
+		}
+		seen[got] = true
+	}
+}
+
 func TestOnlyARealSecretIsRefusedOrAlteredInAnID(t *testing.T) {
 	claims, mac := "rft1_"+strings.Repeat("A", 26), strings.Repeat("b", 22)
 	for _, id := range []string{

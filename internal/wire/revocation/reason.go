@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/rootfence/rootfence/reason"
@@ -42,20 +43,21 @@ func HoldsOwnSecret(text string) bool { return mayHoldOwnSecret(text) && secret.
 
 func holdsSecret(text string) bool { return HoldsOwnSecret(text) || holdsWebToken(text) }
 
-// holdsWebToken wants a header before the claims, since an id may have an encoded object between its dots.
 func holdsWebToken(text string) bool {
-	if strings.Count(text, ".") < 2 {
-		return false
-	}
-	for _, word := range dotted.FindAllString(text, -1) {
-		parts := strings.Split(word, ".")
-		for i := 1; i < len(parts)-1; i++ {
-			if encodesObject(parts[i]) && endsInWebTokenHeader(parts[i-1]) {
-				return true
-			}
+	return strings.Count(text, ".") >= 2 &&
+		slices.ContainsFunc(dotted.FindAllString(text, -1), func(word string) bool { return startOfClaims(word) >= 0 })
+}
+
+// startOfClaims returns where the claims of a dotted word's first JSON Web Token begin, or -1.
+// It wants a header before the claims, since an id may have an encoded object between its dots.
+func startOfClaims(word string) int {
+	parts, at := strings.Split(word, "."), 0
+	for i := 1; i < len(parts)-1; i++ {
+		if at += len(parts[i-1]) + 1; encodesObject(parts[i]) && endsInWebTokenHeader(parts[i-1]) {
+			return at
 		}
 	}
-	return false
+	return -1
 }
 
 // endsInWebTokenHeader tries each alignment of base64, since other letters may stand straight before the header.
@@ -76,19 +78,36 @@ func Reference(given string) string {
 	return given
 }
 
-// Blot is Reason for a text that programs compare, and that must not be refused. Each token or API key gives way to
-// a digest of the same length, so different texts stay different, and a shortened one is still known by its length.
-// It leaves a JSON Web Token alone, since an API may name a job by one, and a resolver must read that back.
+// Blot is Reason for a text that programs compare, and that must not be refused. Each secret gives way to a digest
+// of the same length, so different texts stay different, and a shortened one is still known by its length.
+// Sinks apply it to their logs, so a change needs a new cluster version.
 func Blot(given string) string {
+	if given = BlotOwn(given); strings.Count(given, ".") < 2 {
+		return given
+	}
+	return dotted.ReplaceAllStringFunc(given, func(word string) string {
+		if at := startOfClaims(word); at >= 0 {
+			return digestInPlaceOf(word, at)
+		}
+		return word
+	})
+}
+
+// BlotOwn is Blot that leaves a JSON Web Token alone, since an API may name a job by one that a resolver reads back.
+func BlotOwn(given string) string {
 	if !mayHoldOwnSecret(given) {
 		return given
 	}
 	return secret.ReplaceAllStringFunc(given, func(found string) string {
-		prefix, _, _ := strings.Cut(found, "_")
-		sum := sha256.Sum256([]byte(found))
-		digest := hex.EncodeToString(sum[:])
-		return (prefix + "_…" + strings.Repeat(digest, len(found)/len(digest)+1))[:len(found)]
+		return digestInPlaceOf(found, strings.IndexByte(found, '_')+1)
 	})
+}
+
+// digestInPlaceOf keeps that many of a secret's first bytes, and its length.
+func digestInPlaceOf(found string, kept int) string {
+	sum := sha256.Sum256([]byte(found))
+	digest := hex.EncodeToString(sum[:])
+	return (found[:kept] + "…" + strings.Repeat(digest, len(found)/len(digest)+1))[:len(found)]
 }
 
 // CheckNoSecret refuses a name with a token, an API key or a JSON Web Token. A masked name could be another's.

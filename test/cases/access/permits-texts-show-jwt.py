@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A JSON Web Token in a permit's operation must not reach auditors. --control leaves it out."""
 
 import base64
