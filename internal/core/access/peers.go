@@ -28,7 +28,13 @@ func (p Peers) IsAuthority(node topology.NodeID) bool { return p.Hosts(node, top
 // Hosts reports whether the node is one of a service's, with a replica or without, or of topology.KindAuthority.
 // It needs both sources: a certificate may be older than roles, and a map older than the node.
 func (p Peers) Hosts(node topology.NodeID, owner string) bool {
-	return p.Map().HasHosted(node, owner) || slices.Contains(p.Certified(node), owner)
+	m := p.Map()
+	if m.HasHosted(node, owner) {
+		return true
+	}
+	// A certificate may also be older than a service that has joined the shared sinks.
+	standsForOwner := func(certified string) bool { return certified == owner || m.SharesSinks(owner, certified) }
+	return slices.ContainsFunc(p.Certified(node), standsForOwner)
 }
 
 func (p Peers) hostsPartition(node topology.NodeID, partition uint32) bool {

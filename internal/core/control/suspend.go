@@ -76,10 +76,19 @@ func decideSuspensions(
 	} else {
 		record.Done = append(record.Done[max(len(record.Done)+1-rememberedChanges, 0):], digest)
 	}
-	d.Map.Suspended = topology.Suspended(d.nextStep(), record.Standing)
+	next := topology.Suspended(d.nextStep(), record.Standing)
+	isSame := record.SameSinceStep != 0 && isSameScope(next, d.Map.Suspended)
+	if !isSame && d.clusterVersion() >= topology.SeventhVersion {
+		record.SameSinceStep = next.Step
+	}
+	d.Map.Suspended = next
 	d.Map.Version++
 	d.Version++
 	return entry, nil
+}
+
+func isSameScope(a, b topology.Scope) bool {
+	return a.GetAll() == b.GetAll() && slices.Equal(a.GetServices(), b.GetServices())
 }
 
 // nextStep has the time in it, so that it also passes the steps that a control group on old disks has forgotten.

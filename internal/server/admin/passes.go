@@ -27,7 +27,8 @@ func (s *Server) OutlastPasses(ctx context.Context, state *pb.ControlState, of t
 	heard.add(answers, time.Now())
 	// The end of observe mode has outlasted the last pass, but not the request that it let through.
 	if len(observedAmong(state, of)) > 0 {
-		if s.outlastLeases(ctx, behind(state, answers)) != nil {
+		left := time.Until(s.config.Cache.UnsuspendedLeasesEnd())
+		if len(s.withJustRemoved(behind(state, answers))) > 0 && left > 0 && !pause.For(ctx, left) {
 			return heard.services
 		}
 		// A node that is still silent is found out during the wait, or a short call could never succeed.
@@ -56,7 +57,7 @@ func (s *Server) FindPasses(ctx context.Context, state *pb.ControlState, of topo
 	if len(heard.services) == 0 || s.config.Cache.Adopt(state) != nil {
 		return heard.services
 	}
-	mayHaveLeases := time.Now().Before(s.config.Cache.OlderLeasesEnd().Add(passWait))
+	mayHaveLeases := time.Now().Before(s.config.Cache.UnsuspendedLeasesEnd().Add(passWait))
 	answers := s.survey(ctx, state)
 	if ctx.Err() != nil {
 		return heard.services

@@ -139,7 +139,9 @@ type ServiceSuspensionsRecord struct {
 	// The digests of the latest changes, oldest first.
 	Done [][]byte `protobuf:"bytes,2,rep,name=done,proto3" json:"done,omitempty"`
 	// From version 7: a person has said that all of the lost cluster's calls have ended, at whatever service.
-	AllLostEnded  bool `protobuf:"varint,3,opt,name=all_lost_ended,json=allLostEnded,proto3" json:"all_lost_ended,omitempty"`
+	AllLostEnded bool `protobuf:"varint,3,opt,name=all_lost_ended,json=allLostEnded,proto3" json:"all_lost_ended,omitempty"`
+	// From version 7: the step since which the same services have been suspended. A repeated suspension keeps it.
+	SameSinceStep uint64 `protobuf:"varint,4,opt,name=same_since_step,json=sameSinceStep,proto3" json:"same_since_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +195,13 @@ func (x *ServiceSuspensionsRecord) GetAllLostEnded() bool {
 		return x.AllLostEnded
 	}
 	return false
+}
+
+func (x *ServiceSuspensionsRecord) GetSameSinceStep() uint64 {
+	if x != nil {
+		return x.SameSinceStep
+	}
+	return 0
 }
 
 // What one step of SuspendedServices means for one service. It is also an entry of a partition's log.
@@ -496,11 +505,12 @@ const file_rootfence_internal_v1_fleet_proto_rawDesc = "" +
 	"\asuspend\x18\x02 \x01(\v2$.rootfence.v1.SuspendServicesRequestH\x00R\asuspend\x12=\n" +
 	"\x06resume\x18\x03 \x01(\v2#.rootfence.v1.ResumeServicesRequestH\x00R\x06resume\x12*\n" +
 	"\x10confirm_all_lost\x18\x04 \x01(\tH\x00R\x0econfirmAllLostB\b\n" +
-	"\x06change\"\x91\x01\n" +
+	"\x06change\"\xb9\x01\n" +
 	"\x18ServiceSuspensionsRecord\x12;\n" +
 	"\bstanding\x18\x01 \x03(\v2\x1f.rootfence.v1.ServiceSuspensionR\bstanding\x12\x12\n" +
 	"\x04done\x18\x02 \x03(\fR\x04done\x12$\n" +
-	"\x0eall_lost_ended\x18\x03 \x01(\bR\fallLostEnded\"?\n" +
+	"\x0eall_lost_ended\x18\x03 \x01(\bR\fallLostEnded\x12&\n" +
+	"\x0fsame_since_step\x18\x04 \x01(\x04R\rsameSinceStep\"?\n" +
 	"\vServiceStep\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\"c\n" +

@@ -246,6 +246,14 @@ func (m *Map) NodeName(id NodeID) string {
 // HasHosted reports whether the node is or was a member of a group of the owner: a service, or KindAuthority.
 func (m *Map) HasHosted(node NodeID, owner string) bool { return m.hostings[hosting{node, owner}] }
 
+// SharesSinks reports whether the service is a shared one whose nodes host the other service too.
+func (m *Map) SharesSinks(service, other string) bool {
+	partitions := m.Partitions(service)
+	hostsOther := func(id NodeID) bool { return m.HasHosted(id, other) }
+	return other != KindAuthority && len(partitions) > 0 && partitions[0].SharesLog() &&
+		slices.ContainsFunc(partitions[0].Members, hostsOther)
+}
+
 // IsEmptied reports a node that has hosted the service, and whose replicas an operator has moved, as before a removal.
 func (m *Map) IsEmptied(node NodeID, service string) bool {
 	return m.HasHosted(node, service) && !m.members[node] && !m.nodes[node].GetTakesShare()

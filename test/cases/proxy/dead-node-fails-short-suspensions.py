@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node is dead, and a service in observe mode is suspended with a short wait. The command says to repeat it, so one
 of ten tries must succeed. --control kills no node."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A shared sink holds no replica when a shared service is added. --control restarts it afterwards."""
 
 import json
