@@ -92,11 +92,13 @@ func (x *CreateRootRequest) GetTtlMs() uint32 {
 }
 
 type ReauthorizeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Root          string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
-	AfterEpoch    uint32                 `protobuf:"varint,2,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Root       string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	AfterEpoch uint32                 `protobuf:"varint,2,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
+	// An edge sets this to the isolated services whose tokens it must not see. A root that reaches one is refused.
+	ExceptServices []string `protobuf:"bytes,3,rep,name=except_services,json=exceptServices,proto3" json:"except_services,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReauthorizeRequest) Reset() {
@@ -141,6 +143,13 @@ func (x *ReauthorizeRequest) GetAfterEpoch() uint32 {
 		return x.AfterEpoch
 	}
 	return 0
+}
+
+func (x *ReauthorizeRequest) GetExceptServices() []string {
+	if x != nil {
+		return x.ExceptServices
+	}
+	return nil
 }
 
 type RootGrant struct {
@@ -2679,11 +2688,12 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x06ttl_ms\x18d \x01(\rR\x05ttlMs\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"I\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"r\n" +
 	"\x12ReauthorizeRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x1f\n" +
 	"\vafter_epoch\x18\x02 \x01(\rR\n" +
-	"afterEpoch\"K\n" +
+	"afterEpoch\x12'\n" +
+	"\x0fexcept_services\x18\x03 \x03(\tR\x0eexceptServices\"K\n" +
 	"\tRootGrant\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +

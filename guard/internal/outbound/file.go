@@ -92,7 +92,7 @@ func (f *file) addLine(line string) (problem string) {
 	case strings.ContainsFunc(value, isPastedMark):
 		return "has a curly quote, a non-breaking space or an invisible character; type it again"
 	case match != nil && marks[name] != unmarked && value != "":
-		f.marked = append(f.marked, entry{`a line "` + name + ` ="`, value, marks[name]})
+		f.marked = append(f.marked, entry{lineOf(name), value, marks[name]})
 	case match != nil && name == "send_to" && value != "":
 		f.hosts = append(f.hosts, strings.ToLower(value))
 	case value == "" || value == "Bearer",
@@ -161,6 +161,9 @@ func (f *file) equal(other file) bool {
 		slices.Equal(f.marked, other.marked)
 }
 
+// lineOf returns what stands for a header's name in the entry of a line such as `secret = TEXT`.
+func lineOf(mark string) string { return `a line "` + mark + ` ="` }
+
 // markOf returns what the owner has called a text.
 func (f *file) markOf(text string) secrecy {
 	if at := slices.IndexFunc(f.marked, func(e entry) bool { return e.value == text }); at >= 0 {
@@ -189,7 +192,7 @@ func (f *file) sent() []entry { return (&file{headers: f.headers, settings: f.se
 // public returns the texts that agents may see, and that may have been recorded before their owner said so.
 func (f *file) public() []entry {
 	return slices.DeleteFunc(slices.Concat(f.marked, f.headers), func(e entry) bool {
-		return e.kind != public || len(e.text()) < minSecret
+		return e.kind != public || len(e.recordedAs()) < minSecret
 	})
 }
 

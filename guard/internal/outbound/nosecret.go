@@ -8,9 +8,9 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// standIn is recorded for a credential that has nothing else to record, such as one with a short secret. So a service
-// whose record is empty has sent no secret. It is a header in doubt, which proxies of release 0.6.0 need not know,
-// and every later one offers it. Clusters store its first 16 bytes, so it must never change.
+// standIn is recorded for a credential that has nothing else to record, such as one with a short unmarked header.
+// So a service whose record is empty has sent no secret. It is a header in doubt, which proxies of release 0.6.0 need
+// not know, and every later one offers it. Clusters store its first 16 bytes, so it must never change.
 var standIn = entry{"Rootfence-Stand-In", "rootfencestandinforasecret", unmarked}
 
 // recordIsEmpty reports that the service had sent no secret when it was called, which is all the news that a proxy

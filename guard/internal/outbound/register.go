@@ -136,12 +136,14 @@ func (k *Keeper) doubtWith(f file) error {
 	return nil
 }
 
-// records is false for what is not masked once it is replaced. Before cluster version 7 it is false for a header in
-// doubt too, which running proxies of release 0.6.0 would take for a secret that they lack.
+// records is false for what is not masked once it is replaced. Before cluster version 7 it is also false for what
+// running proxies of release 0.6.0 do not offer, and would take for a secret that they lack.
 func (k *Keeper) records(e entry) bool {
-	return len(e.text()) >= minSecret && e.kind != public &&
-		(!e.isHeaderInDoubt() || k.register.version >= topology.SeventhVersion)
+	return (len(e.text()) >= minSecret && e.kind != public || e.isShortSecret()) &&
+		(!e.isNewToRecord() || k.register.version >= topology.SeventhVersion)
 }
+
+func (e entry) isNewToRecord() bool { return e.isHeaderInDoubt() || e.isShortSecret() }
 
 func (k *Keeper) recordable(entries ...[]entry) []entry {
 	return slices.DeleteFunc(slices.Concat(entries...), func(e entry) bool { return !k.records(e) })
@@ -149,7 +151,7 @@ func (k *Keeper) recordable(entries ...[]entry) []entry {
 
 func (e entry) isHeaderInDoubt() bool { return e.kind == unmarked && e.name != inPath }
 
-// text is what a fingerprint stands for, so that `secret = KEY` supplies "Bearer KEY".
+// text is the secret itself, so that `secret = KEY` supplies "Bearer KEY".
 // Basic stays, since only that word has the password inside masked too.
 func (e entry) text() string {
 	if strings.HasPrefix(e.value, "Basic ") {
@@ -273,7 +275,7 @@ func (k *Keeper) ask(lent []entry) (missing bool) {
 	default:
 		r.pinned = retire(nil, slices.DeleteFunc(slices.Concat(inUse, former), func(e entry) bool {
 			return !slices.ContainsFunc(answer.Recorded, func(f []byte) bool {
-				return bytes.Equal(f, r.fingerprints[e.text()])
+				return bytes.Equal(f, r.fingerprints[e.recordedAs()])
 			})
 		}), nil, len(inUse)+len(former))
 		if r.standing = complete; answer.Missing > 0 {
@@ -296,7 +298,7 @@ func (r *register) request(inUse, former, open []entry, version topology.Version
 	r.fingerprints = map[string][]byte{}
 	of := func(entries []entry) (all [][]byte) {
 		for _, e := range entries {
-			if text := e.text(); r.fingerprints[text] == nil {
+			if text := e.recordedAs(); r.fingerprints[text] == nil {
 				if r.fingerprints[text] = known[text]; known[text] == nil {
 					r.fingerprints[text] = fingerprint(text, r.salt)
 				}
@@ -313,8 +315,8 @@ func (r *register) request(inUse, former, open []entry, version topology.Version
 		OffersDoubtful: version >= topology.SeventhVersion,
 	}
 	for _, e := range slices.Concat(inUse, former) {
-		if e.isHeaderInDoubt() {
-			request.Doubtful = append(request.Doubtful, r.fingerprints[e.text()])
+		if e.isNewToRecord() {
+			request.Doubtful = append(request.Doubtful, r.fingerprints[e.recordedAs()])
 		}
 	}
 	return request
@@ -323,7 +325,7 @@ func (r *register) request(inUse, former, open []entry, version topology.Version
 // fingerprint is slow, since a secret may be a password. Clusters store these, so it must never change.
 func fingerprint(text string, salt []byte) []byte {
 	const passes, kibibytes, size = 2, 19 << 10, 16
-	if text == standIn.value {
+	if text == standIn.value || text == anyShortSecret {
 		return []byte(text[:size])
 	}
 	return argon2.IDKey([]byte(text), salt, passes, kibibytes, 1, size)

@@ -34,8 +34,6 @@ func (v value) entry() entry {
 	return entry{v.Name, v.Text, unmarked}
 }
 
-func (e entry) isShortSecret() bool { return e.kind == secret && len(e.text()) < minSecret }
-
 // has reports whether the value is among those that are masked and told.
 func (k *Keeper) has(v value) bool {
 	return slices.ContainsFunc(k.values(), func(own value) bool { return own.entry() == v.entry() })

@@ -72,6 +72,9 @@ func (a *Server) Reauthorize(ctx context.Context, r *apiv1.ReauthorizeRequest) (
 	if r.AfterEpoch == 0 || r.AfterEpoch == math.MaxUint32 {
 		return nil, reason.Invalid.Errorf("afterEpoch is %d; name the epoch that was revoked", r.AfterEpoch)
 	}
+	if err := a.checkExceptServices(ctx, r); err != nil {
+		return nil, err
+	}
 	request := &pb.Authorize{Root: r.Root, AfterEpoch: r.AfterEpoch, Actor: actor}
 	if a.ordersRequests() {
 		request.CallersLabels, err = a.config.Access.Labels(rpc.Key(ctx))
@@ -80,6 +83,20 @@ func (a *Server) Reauthorize(ctx context.Context, r *apiv1.ReauthorizeRequest) (
 		}
 	}
 	return a.grant(ctx, request)
+}
+
+// checkExceptServices keeps the token of a root that reaches an isolated service from an edge that is not its own.
+func (a *Server) checkExceptServices(ctx context.Context, r *apiv1.ReauthorizeRequest) error {
+	if len(r.ExceptServices) == 0 {
+		return nil
+	}
+	newest, err := a.read(ctx, &pb.Inspect{Root: &apiv1.RootEpoch{Root: r.Root}})
+	isExcepted := func(service string) bool { return slices.Contains(r.ExceptServices, service) }
+	if err == nil && slices.ContainsFunc(newest.Root.GetServices(), isExcepted) {
+		return reason.Invalid.Errorf("the root reaches an isolated service, so this edge must not see its token; " +
+			"send the call to one of that service's own edges, or to the nodes")
+	}
+	return err
 }
 
 func (a *Server) grant(ctx context.Context, request *pb.Authorize) (*apiv1.RootGrant, error) {

@@ -106,7 +106,11 @@ func (e *edge) errNotServed(service string) error {
 }
 
 // checkGrant refuses to pass on the token of a root that reaches an isolated service.
+// Only a node knows the services of an existing root, so Reauthorize is told which ones to refuse.
 func (e *edge) checkGrant(request proto.Message) error {
+	if again, ok := request.(*apiv1.ReauthorizeRequest); ok {
+		again.ExceptServices = e.config.Except
+	}
 	create, _ := request.(*apiv1.CreateRootRequest)
 	for _, service := range create.GetServices() {
 		if slices.Contains(e.config.Except, service) {

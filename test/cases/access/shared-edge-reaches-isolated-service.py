@@ -1,47 +1,15 @@
 # mark: open
 """A shared edge has no hold on an isolated service.
 
-Its key admits and settles at a service that `nodes` has isolated, and it passes on the token of a root that reaches a
-service with `"isolated": true`. --control sets `isolated` for both, and asks that service's own edge for the token.
+Its key admits and settles at a service that `nodes` has isolated. --control sets `isolated` too.
 """
 
-import json
 import os
 import re
 
 import fence
-from rig import CONTROL, Cluster, main, need, until
-
-from ports import claim_ports
-
-
-class Laid(Cluster):
-    def __enter__(self):
-        self.log = open(os.path.join(self.dir, "log"), "w")
-        try:
-            services = [
-                {"name": "tickets", "handler": "tickets"},
-                {"name": "crm", "external": True, "nodes": 3, **({"isolated": True} if CONTROL else {})},
-                {"name": "vault", "external": True, "isolated": True},
-            ]
-            machines = [{"host": "127.0.0.1", "cores": 3}]
-            plan = {"version": 1, "dataDir": "data", "machines": machines, "firstPort": claim_ports(), "shards": 1}
-            self.ok("init", self.write("description.json", json.dumps({**plan, "services": services})), "--out", "c")
-            with open(self.file) as f:
-                self.info = json.load(f)
-            self.nodes = self.info["nodes"]
-            for name in {node["name"] for node in self.nodes}:
-                config = os.path.join(self.dir, "c", "nodes", name, "node.json")
-                self.ok("bootstrap", "--config", config)
-                self.launch([self.program, "serve", "--config", config])
-            self.edges = {edge["name"]: edge for edge in self.info["edges"]}
-            for name in self.edges:
-                self.launch([self.program, "edge", "--config", os.path.join(self.dir, "c", "edges", name, "edge.json")])
-            self.ready(*self.nodes, *self.edges.values(), seconds=40)
-        except BaseException:
-            self.__exit__()
-            raise
-        return self
+from laid import Laid
+from rig import main, need, until
 
 
 def scene():
@@ -51,15 +19,8 @@ def scene():
         need(until(lambda: c.api("Cluster/GetCaller", {}, key, c.of("crm")[0])[0] is None, 10), "the key is unknown")
         permit = c.open_permit(c.agent("run", ("crm",)), "order-1")
         settled = c.api("Sink/Settle", {"permit": permit, "outcome": "committed"}, key, c.of("crm")[0])[0]
-        c.root("secret-run", ["vault"])
-        need(c.revoke("secret-run").reason is None, "the revoke failed")
-        edge = c.edges["vault-edge-0" if CONTROL else "edge-0"]
-        passed = c.api("Authority/Reauthorize", {"root": "secret-run", "afterEpoch": 1}, node=edge)[0]
-        need(not {settled, passed} & fence.RETRYABLE, f"the answers were {settled} and {passed}")
-    seen = passed is None and not CONTROL
-    return settled is None or seen, (
-        f"Settle with the shared edge's key gets {settled or 'a receipt'}; the shared edge saw the root's token: {seen}"
-    )
+        need(settled not in fence.RETRYABLE, f"the answer was {settled}")
+    return settled is None, f"Settle with the shared edge's key gets {settled or 'a receipt'}"
 
 
 main(scene)

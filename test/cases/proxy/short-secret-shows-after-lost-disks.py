@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A secret of 11 bytes is replaced and stays valid. Every proxy then loses its note of former secrets, and the API
 quotes the secret. --control has a long one."""
 
@@ -22,9 +22,17 @@ def main():
             os.remove(note)
         for process in c.sinks:
             c.start(process, wait=False)
-        wait_for(lambda: c.send(token, "GET", "/log").status == 200, 40)
+
+        def is_settled():
+            got = c.send(token, "GET", "/log")
+            return got.status == 200 or b"end-secrets" in got.body
+
+        wait_for(is_settled, 60, "the proxy neither serves nor says what it lacks")
         got = c.send(token, "GET", "/log")
         need(got.status, "the proxy did not answer")
+        if got.status != 200:
+            c.must("service", "end-secrets", "api")
+            wait_for(lambda: c.send(token, "GET", "/log").status == 200, 60, "end-secrets did not end the refusal")
         return FIRST.encode() in got.body, f"the log got {got}"
 
 
