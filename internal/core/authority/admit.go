@@ -39,6 +39,7 @@ type admitter struct {
 	lowUntil map[uint32]replica.Instant
 	// servingUntil has, for each partition, the end of the lease that it last asked this leader for.
 	servingUntil map[uint32]replica.Instant
+	beginnings   beginnings
 }
 
 var errLowOnDisk = reason.Overloaded.Errorf(
@@ -83,8 +84,14 @@ func (r *admitter) proposeAuthorize(a *pb.Authorize, reply replica.Answer[*apiv1
 			entry.Routes = append(entry.Routes, routeOf(r.leader.Map(), service))
 		}
 	}
-	c := command{entry: entry, applied: func(res result) { reply(res.epoch, res.refusal) }}
-	r.submitLive(ident.NewRoot(a.Root, a.AfterEpoch+1), schedule.Cost(2, proto.Size(a)), c)
+	root, asked := ident.NewRoot(a.Root, a.AfterEpoch+1), beginningNow(r.leader)
+	c := command{entry: entry, applied: func(res result) {
+		if res.began {
+			r.beginnings.add(root, asked)
+		}
+		reply(res.epoch, res.refusal)
+	}}
+	r.submitLive(root, schedule.Cost(2, proto.Size(a)), c)
 }
 
 // checkPartitionsExist refuses an epoch whose fence would reach no partition, or another service's. The epoch before

@@ -112,7 +112,10 @@ func (r *role) wireRevokeJobs() {
 		loop: l, releaseState: m, submitter: b, holderAsker: r.asker, revokes: r.revoker.revokes,
 		hurry: r.revoker.hurry, stopOrders: r.stopOrders,
 	}
-	r.signaler = &signaler{loop: l, records: m, submitter: b, signals: m.signals, unacknowledged: m.unacknowledged}
+	r.signaler = &signaler{
+		loop: l, records: m, submitter: b, signals: m.signals, unacknowledged: m.unacknowledged,
+		beginnings: &r.admitter.beginnings,
+	}
 	r.reporter = &reporter{
 		revoker: r.revoker, reportState: m, liveSubmitter: b, expirer: r.expirer, archivist: r.archivist,
 		reportTables: reportTables{

@@ -192,8 +192,9 @@ func (m *machine) Checkpoint() store.Checkpoint {
 type result struct {
 	// refusal says why an Authorize, a Cut or a Pin changed nothing.
 	refusal error
-	// epoch is the one that an Authorize granted.
+	// epoch is the one that an Authorize granted, and began says that it is new.
 	epoch *apiv1.RootEpoch
+	began bool
 	// born has one element for each of the Births, or one for a Naming.
 	born []born
 	// carrierErrors has an Adopt's or a Hold's refusal of each carrier, or nil.

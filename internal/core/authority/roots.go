@@ -186,6 +186,7 @@ func (m *machine) authorize(a *pb.Authorize, timeMs int64) result {
 		m.setExpiry(root, a.ClockMs, record.TtlMs)
 	}
 	m.note(timeMs, a.Actor, action, root.String(), strings.Join(record.Services, ","))
+	granted.began = true
 	return granted
 }
 

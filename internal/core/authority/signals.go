@@ -132,6 +132,7 @@ type signaler struct {
 	submitter
 	signals        signals
 	unacknowledged *indexedSet
+	beginnings     *beginnings
 }
 
 // findSignal needs the leadership to be confirmed.
@@ -194,9 +195,12 @@ func (r *signaler) selectSubject(request *pb.SelectSubject, reply replica.Answer
 	candidates := r.unacknowledged.after(ident.Root(request.After), pageReads)
 	r.readAhead(replica.Urgent, r.fetchRecords(candidates...), func() {
 		page := &pb.SubjectPage{}
+		age, now := time.Duration(request.SignalAgeMs)*time.Millisecond, beginningNow(r.leader)
 		for _, root := range candidates {
 			record := r.peek(root)
-			page.NewestMs = max(page.NewestMs, record.GetCreatedMs())
+			if age == 0 || !r.beginnings.isYounger(root, age, now) {
+				page.NewestMs = max(page.NewestMs, record.GetCreatedMs())
+			}
 			matches := func(l *pb.SubjectLabel) bool { return isOfSubject(record.Labels, l) }
 			early := request.BeforeMs == 0 || record.GetCreatedMs() < request.BeforeMs
 			switch {

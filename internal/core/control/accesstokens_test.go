@@ -89,6 +89,24 @@ func TestServicesHearOfEachOthersValidTokens(t *testing.T) {
 	}
 }
 
+func TestEndSecretsKeepsTheTracesOfValidTokensAndFreesTheirRoom(t *testing.T) {
+	d, trace := &draft{ControlState: withProxy(t, topology.SeventhVersion)}, &apiv1.TokenTrace{Length: 40}
+	for round := 1; round <= 3; round++ {
+		for n := range limits.AccessTokens {
+			must.Do(t, d.recordToken("crm", round*limits.AccessTokens+n, trace, 0))
+		}
+		must.Get(d.endSecrets("crm"))
+		for _, service := range []string{"crm", "billing"} {
+			note := &pb.NoteSecrets{Service: service, Request: &apiv1.NoteSecretsRequest{AccessTokens: &apiv1.AccessTokens{}}}
+			got, _, err := noteAccessTokens(d.ControlState, note, time.UnixMilli(9))
+			if err != nil || got.Missing > 0 || len(got.SiblingTokens) != min(round, 2)*limits.AccessTokens {
+				t.Errorf("in round %d, %s lacks %d, has %d traces, and got %v",
+					round, service, got.GetMissing(), len(got.GetSiblingTokens()), err)
+			}
+		}
+	}
+}
+
 func TestTheRecordOfTokensStaysAsItWasBeforeVersion7(t *testing.T) {
 	d := &draft{ControlState: withProxy(t, topology.SixthVersion)}
 	for n := range 2 * maxUpstreamSecrets {

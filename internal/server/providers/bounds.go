@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"math"
+	"time"
 
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/server/relay"
@@ -26,7 +27,7 @@ func boundKey(signal [sha256.Size]byte) []byte {
 // fix returns the signal's bound at the shard. A delivery of it that could not be checked has left that time's bound
 // under one of the keys unchecked.
 func (b bounds) fix(ctx context.Context, shard *topology.Group, key []byte, unchecked [][]byte) (int64, error) {
-	beforeMs, err := b.current(ctx, shard)
+	beforeMs, err := b.asOf(ctx, shard, time.Time{})
 	if err != nil {
 		return 0, err
 	}
@@ -46,10 +47,14 @@ func (b bounds) fix(ctx context.Context, shard *topology.Group, key []byte, unch
 	return min(firstMs, earliestMs), err
 }
 
-// current returns the bound of a signal that arrives now.
-func (b bounds) current(ctx context.Context, shard *topology.Group) (beforeMs int64, _ error) {
+// asOf returns the bound of a signal that had arrived by that time. The zero time means now.
+func (b bounds) asOf(ctx context.Context, shard *topology.Group, arrived time.Time) (beforeMs int64, _ error) {
 	for after := []byte(nil); ; {
-		page, err := relay.Ask(ctx, b.caller, &pb.SelectSubject{After: after}, &relay.Call{To: shard, Urgent: true})
+		request := &pb.SelectSubject{After: after}
+		if !arrived.IsZero() && b.caller.Map().ClusterVersion() >= topology.SeventhVersion {
+			request.SignalAgeMs = time.Since(arrived).Milliseconds()
+		}
+		page, err := relay.Ask(ctx, b.caller, request, &relay.Call{To: shard, Urgent: true})
 		if err != nil {
 			return 0, err
 		}

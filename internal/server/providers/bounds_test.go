@@ -111,7 +111,7 @@ func retryAfterASilentShard(t *testing.T, restarts bool) {
 		time.Sleep(owedEvery) // The clock is synctest's.
 		synctest.Wait()
 		if owed := New(config).debts.owed[shard.ID]; len(owed) > 0 {
-			t.Errorf("the file still has %x", owed)
+			t.Errorf("the file still has %v", owed)
 		}
 		stop()
 		synctest.Wait()

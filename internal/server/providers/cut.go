@@ -21,6 +21,7 @@ const rootsPerCut = 256
 // cutter cuts the roots of one signal. The revokes then go on by themselves.
 type cutter struct {
 	caller replica.Caller
+	debts  *debts
 	signal *signal
 	actor  string
 	// The keeper is the shard that remembers the digest once the signal is done.
@@ -80,6 +81,12 @@ func (c *cutter) cutAll(ctx context.Context, shards []*topology.Group) ([]ident.
 
 // cutIn cuts one shard's matching roots, a page at a time.
 func (c *cutter) cutIn(ctx context.Context, shard *topology.Group) (cut, pending []ident.Root, err error) {
+	// The first bound stands, so that of an earlier delivery must reach the shard first.
+	if c.debts.hasAny(shard, append([][]byte{c.boundKey}, c.signal.deliveryKeys...)) {
+		if err := c.debts.pay(ctx, shard); reason.Of(err).Temporary() {
+			return nil, nil, err
+		}
+	}
 	beforeMs, err := bounds{c.caller}.fix(ctx, shard, c.boundKey, c.signal.deliveryKeys)
 	if err != nil {
 		return nil, nil, err

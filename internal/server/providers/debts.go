@@ -27,6 +27,8 @@ import (
 const (
 	// maxOwed bounds the signals that a node keeps for one silent shard, and paidAtOnce its calls to that shard.
 	maxOwed, paidAtOnce = 4096, 64
+	// boundsAtOnce bounds how often one payment has the shard read its live roots.
+	boundsAtOnce = 4
 	// owedEvery is how often a node tries again to fix them.
 	owedEvery = 50 * time.Millisecond
 	// failureWait is how long a failed delivery waits for a shard, before it leaves that one to all the nodes.
@@ -40,6 +42,7 @@ const (
 //
 // Before a provider is told of a failure, each authority node that answers has its debts. A node asks a shard for
 // no new root before it has paid that shard. So the bound is below every root that they are asked for afterwards.
+// A root that another node has asked for is spared if the shard's leader knows it to be younger than the debt.
 type debts struct {
 	bounds
 	share func(context.Context, *pb.OwedBound)
@@ -61,6 +64,8 @@ type debts struct {
 type debt struct {
 	Key       []byte
 	Unchecked *pb.UncheckedEvent `json:",omitempty"`
+	// heardAt is when this node learnt of it, and is zero after a restart.
+	heardAt time.Time
 }
 
 // UnmarshalJSON also reads the file of version 5, which has only the keys.
@@ -93,7 +98,7 @@ func openDebts(config Config) *debts {
 // Owe takes over what another node's Config.Share was given. It does not block.
 func (r *Receiver) Owe(bound *pb.OwedBound) {
 	if len(bound.Digest) == sha256.Size {
-		owed := debt{bound.Digest, bound.Unchecked}
+		owed := debt{Key: bound.Digest, Unchecked: bound.Unchecked}
 		r.backlog.add(owed)
 		r.debts.owe(owed, slices.DeleteFunc(r.debts.shards(), func(shard topology.GroupID) bool {
 			return !slices.Contains(bound.Shards, uint32(shard))
@@ -147,6 +152,7 @@ func (d *debts) owe(whole debt, shards []topology.GroupID) {
 			part = whole
 		}
 		if owed := d.owed[shard]; len(owed) < maxOwed && !slices.ContainsFunc(owed, same) {
+			part.heardAt = time.Now()
 			d.owed[shard] = append(owed, part)
 			d.unsaved.Store(true)
 		}
@@ -157,6 +163,13 @@ func (d *debts) to(shard *topology.Group) []debt {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.owed[shard.ID]
+}
+
+// hasAny reports whether the shard is owed a bound under one of the keys.
+func (d *debts) hasAny(shard *topology.Group, keys [][]byte) bool {
+	return slices.ContainsFunc(d.to(shard), func(owed debt) bool {
+		return slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Equal(key, owed.Key) })
+	})
 }
 
 func (d *debts) save() {
@@ -201,7 +214,17 @@ func (d *debts) pay(ctx context.Context, shard *topology.Group) error {
 	if len(owed) == 0 {
 		return nil
 	}
-	beforeMs, err := d.current(ctx, shard)
+	for some := range slices.Chunk(owed, (len(owed)+boundsAtOnce-1)/boundsAtOnce) {
+		if err := d.payOldest(ctx, shard, some); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// payOldest gives the debts at the head of the shard's list one bound, which is that of the newest of them.
+func (d *debts) payOldest(ctx context.Context, shard *topology.Group, owed []debt) error {
+	beforeMs, err := d.asOf(ctx, shard, owed[len(owed)-1].heardAt)
 	if err != nil {
 		return err
 	}

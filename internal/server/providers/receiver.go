@@ -226,7 +226,7 @@ func (r *Receiver) revoke(ctx context.Context, provider *apiv1.Provider, s *sign
 	// A revoke that has begun must not stop halfway because the provider hung up.
 	ctx, m := context.WithoutCancel(ctx), r.config.Caller.Map()
 	c := &cutter{
-		caller: r.config.Caller, signal: s, actor: actorOf(provider),
+		caller: r.config.Caller, debts: r.debts, signal: s, actor: actorOf(provider),
 		digest: labelled[:], labelled: labelled[:], token: token[:], boundKey: bound,
 		keeper: &relay.Call{To: keeperOf(m, token[:]), Urgent: true},
 	}

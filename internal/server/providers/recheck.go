@@ -60,7 +60,8 @@ func (r *Receiver) recheck(ctx context.Context) {
 				checking.Go(func() {
 					if s, err := r.readStored(ctx, p, d.token); err == nil {
 						key := s.signedKey(p)
-						r.debts.incur(ctx, debt{key, &pb.UncheckedEvent{Token: key, Text: waiting.Unchecked.Text}})
+						checked := &pb.UncheckedEvent{Token: key, Text: waiting.Unchecked.Text}
+						r.debts.incur(ctx, debt{Key: key, Unchecked: checked})
 					} else if comesAgain(err) {
 						r.backlog.add(waiting)
 					}

@@ -27,7 +27,9 @@ type SelectSubject struct {
 	Labels []*SubjectLabel        `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty"`
 	After  []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Since version 4. If set, only epochs that began before it.
-	BeforeMs      int64 `protobuf:"varint,3,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
+	BeforeMs int64 `protobuf:"varint,3,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
+	// Since version 7. The page's newest_ms leaves out the epochs that surely began within this time before the request.
+	SignalAgeMs   int64 `protobuf:"varint,4,opt,name=signal_age_ms,json=signalAgeMs,proto3" json:"signal_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,6 +81,13 @@ func (x *SelectSubject) GetAfter() []byte {
 func (x *SelectSubject) GetBeforeMs() int64 {
 	if x != nil {
 		return x.BeforeMs
+	}
+	return 0
+}
+
+func (x *SelectSubject) GetSignalAgeMs() int64 {
+	if x != nil {
+		return x.SignalAgeMs
 	}
 	return 0
 }
@@ -552,11 +561,12 @@ var File_rootfence_internal_v1_signals_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_signals_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/signals.proto\x12\x15rootfence.internal.v1\"\x7f\n" +
+	"#rootfence/internal/v1/signals.proto\x12\x15rootfence.internal.v1\"\xa3\x01\n" +
 	"\rSelectSubject\x12;\n" +
 	"\x06labels\x18\x01 \x03(\v2#.rootfence.internal.v1.SubjectLabelR\x06labels\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x1b\n" +
-	"\tbefore_ms\x18\x03 \x01(\x03R\bbeforeMs\"q\n" +
+	"\tbefore_ms\x18\x03 \x01(\x03R\bbeforeMs\x12\"\n" +
+	"\rsignal_age_ms\x18\x04 \x01(\x03R\vsignalAgeMs\"q\n" +
 	"\fSubjectLabel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x1f\n" +
