@@ -1,6 +1,6 @@
 # A worker's live token in its permit's operation, holder or reference reaches auditors
 
-Status: fixed in part.
+Status: fixed.
 
 **Found by** a tester of the fixes to the operator's tools.
 
@@ -14,11 +14,10 @@ Status: fixed in part.
 
 **Cause.** Only the authority's `SettlePermit` and `AmendOutcome` call `revocation.Reason`.
 
-**Fix.** The sink passes all three through `revocation.Blot`, which puts a digest of the same length in the place of each token or API key.
-A plain mask would have made two holders one, and a shortened operation look whole. A reference's private part and the path of a proxy's job stay whole, since the proxy reads them back.
+**Fix.** The sink passes all three through `revocation.Blot`, which puts a digest of the same length in the place of each token, API key or JSON Web Token.
+A plain mask would have made two holders one, and a shortened operation look whole. 
+A resolver must read back an open permit's void scope, the path of a proxy's job, and a JSON Web Token by which an API names a job. Those stay whole in the permit, and are blotted in the authority's list of permits and in every row of the ledger.
 
-**Cost.** A guard cannot read a token back from these texts.
+**Cost.** A guard or a resolver cannot read a secret back from an operation, a holder or the reference of a permit that has ended.
 
-**Still open.** A JSON Web Token stays whole, as test/cases/access/permits-texts-show-jwt.py shows. Nor is a void scope or the path of a proxy's job screened.
-
-**Test.** test/cases/access/permits-texts-show-token.py, and `TestBlottedTextsKeepTheirLengthsAndStayDifferent`.
+**Tests.** permits-texts-show-token.py, permits-texts-show-jwt.py and open-permits-texts-show-secrets.py in test/cases/access, `TestABlottedWebTokenKeepsOnlyItsHeaderAndLength` and `TestBlottedTextsKeepTheirLengthsAndStayDifferent`.

@@ -41,7 +41,7 @@ With the keys out of reach too, it was 2,576 of 2,758, and 0 of 2,731. No earlie
 **What is left** errs towards revoking.
 
 - A node that is cut off from all others, or dies before it answers, tells nobody. To the rest, the retry is a first delivery, which must revoke.
-- A node that missed the news can create a root before another has paid. To refuse roots until every node has answered would let one dead node stop them all.
+- A node that missed the news can create a root before another has paid. To refuse roots until every node has answered would let one dead node stop them all. [A later fix](uninformed-node-loses-later-roots.md) spares most such roots.
 - An unchecked event that is signed anew has another digest. Its `jti` cannot stand in, since a stranger who guessed it could then have roots spared. The later entry mends that.
 
 **The event's own time cannot be the bound.** An event may first arrive hours after its `iat`, and must then revoke the roots that the person got meanwhile. With nothing stored, a retry looks just like such an event.
