@@ -20,7 +20,9 @@ func TestALateSignalsBoundLeavesOutOnlyEpochsThatAreKnownToBeYounger(t *testing.
 	}
 	first, second := create("first"), create("second")
 	create("first") // A repeat makes no epoch younger.
-	for age, want := range map[time.Duration]int64{time.Second: second, 21 * time.Second: second, 25 * time.Second: first} {
+	for age, want := range map[time.Duration]int64{
+		time.Second: second, 21 * time.Second: second, 25 * time.Second: first,
+	} {
 		if got := newest(age); got != want || first == second {
 			t.Errorf("a signal that is %v old reaches up to %d; the epochs began at %d and %d", age, got, first, second)
 		}
@@ -34,7 +36,9 @@ func TestAnEpochIsYoungOnlyByBothClocks(t *testing.T) {
 	var b beginnings
 	root := ident.NewRoot("run", 1)
 	b.add(root, beginning{})
-	for now, want := range map[beginning]bool{{time.Second, 1000}: true, {time.Second, 1e6}: false, {time.Hour, 0}: false} {
+	for now, want := range map[beginning]bool{
+		{time.Second, 1000}: true, {time.Second, 1e6}: false, {time.Hour, 0}: false,
+	} {
 		if b.isYounger(root, time.Minute, now) != want {
 			t.Errorf("at %v, it is not %t that the epoch is young", now, want)
 		}

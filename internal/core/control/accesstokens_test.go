@@ -97,7 +97,8 @@ func TestEndSecretsKeepsTheTracesOfValidTokensAndFreesTheirRoom(t *testing.T) {
 		}
 		must.Get(d.endSecrets("crm"))
 		for _, service := range []string{"crm", "billing"} {
-			note := &pb.NoteSecrets{Service: service, Request: &apiv1.NoteSecretsRequest{AccessTokens: &apiv1.AccessTokens{}}}
+			request := &apiv1.NoteSecretsRequest{AccessTokens: &apiv1.AccessTokens{}}
+			note := &pb.NoteSecrets{Service: service, Request: request}
 			got, _, err := noteAccessTokens(d.ControlState, note, time.UnixMilli(9))
 			if err != nil || got.Missing > 0 || len(got.SiblingTokens) != min(round, 2)*limits.AccessTokens {
 				t.Errorf("in round %d, %s lacks %d, has %d traces, and got %v",

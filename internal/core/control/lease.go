@@ -53,7 +53,7 @@ func (c *Cache) UnsuspendedLeasesEnd() time.Time {
 	return c.snapshot.Load().suspendedSince.Add(leaseWait)
 }
 
-// suspendedSince is now, unless the same services have been suspended ever since the earlier snapshot, which may be nil.
+// suspendedSince is now, unless the same services have been suspended since the earlier snapshot, which may be nil.
 func suspendedSince(state *pb.ControlState, earlier *snapshot, now time.Time) time.Time {
 	step := state.Suspensions.GetSameSinceStep()
 	if earlier == nil || step == 0 || step != earlier.state.Suspensions.GetSameSinceStep() ||

@@ -50,16 +50,30 @@ func (b bounds) fix(ctx context.Context, shard *topology.Group, key []byte, unch
 // asOf returns the bound of a signal that had arrived by that time. The zero time means now.
 func (b bounds) asOf(ctx context.Context, shard *topology.Group, arrived time.Time) (beforeMs int64, _ error) {
 	for after := []byte(nil); ; {
-		request := &pb.SelectSubject{After: after}
-		if !arrived.IsZero() && b.caller.Map().ClusterVersion() >= topology.SeventhVersion {
-			request.SignalAgeMs = time.Since(arrived).Milliseconds()
-		}
-		page, err := relay.Ask(ctx, b.caller, request, &relay.Call{To: shard, Urgent: true})
+		page, err := b.pageAsOf(ctx, shard, after, arrived)
 		if err != nil {
 			return 0, err
 		}
 		if beforeMs, after = max(beforeMs, page.NewestMs+1), page.Next; len(after) == 0 {
 			return beforeMs, nil
+		}
+	}
+}
+
+// pageAsOf asks again after a slow answer. The age in a request that was held up is too short, and spares too little.
+func (b bounds) pageAsOf(
+	ctx context.Context, shard *topology.Group, after []byte, arrived time.Time,
+) (*pb.SubjectPage, error) {
+	const maxTries, promptAnswer = 3, 250 * time.Millisecond
+	sendsAge := !arrived.IsZero() && b.caller.Map().ClusterVersion() >= topology.SeventhVersion
+	for tries := 1; ; tries++ {
+		request, sent := &pb.SelectSubject{After: after}, time.Now()
+		if sendsAge {
+			request.SignalAgeMs = sent.Sub(arrived).Milliseconds()
+		}
+		page, err := relay.Ask(ctx, b.caller, request, &relay.Call{To: shard, Urgent: true})
+		if err != nil || !sendsAge || tries == maxTries || time.Since(sent) < promptAnswer {
+			return page, err
 		}
 	}
 }

@@ -25,8 +25,9 @@ func TestABlottedWebTokenKeepsOnlyItsHeaderAndLength(t *testing.T) {
 	for _, signature := range []string{"c2lnbmF0dXJl", "YW5vdGhlcg00"} {
 		text := start + "eyJzdWIiOiJhZGEifQ." + signature + "/status"
 		got := revocation.Blot(text)
-		if len(got) != len(text) || seen[got] || !strings.HasPrefix(got, start+"…") || strings.Contains(got, signature) ||
-			!strings.HasSuffix(got, "/status") || revocation.Blot(got) != got || revocation.BlotOwn(text) != text {
+		if len(got) != len(text) || seen[got] || !strings.HasPrefix(got, start+"…") ||
+			strings.Contains(got, signature) || !strings.HasSuffix(got, "/status") ||
+			revocation.Blot(got) != got || revocation.BlotOwn(text) != text {
 			t.Errorf("%q became %q", text, got)
 		}
 		seen[got] = true
