@@ -1179,14 +1179,16 @@ type NoteSecretsResponse struct {
 	Full bool `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`
 	// The next three answer access_tokens. This says that no other service searches its answers for OAuth tokens.
 	AloneWithTokens bool `protobuf:"varint,8,opt,name=alone_with_tokens,json=aloneWithTokens,proto3" json:"alone_with_tokens,omitempty"`
-	// Those valid tokens with a trace whose text the caller need not have: other services', and those before EndSecrets.
+	// Other services' valid tokens that have a trace.
 	SiblingTokens []*SiblingToken `protobuf:"bytes,10,rep,name=sibling_tokens,json=siblingTokens,proto3" json:"sibling_tokens,omitempty"`
 	// No other service has a valid token without a trace.
 	SiblingsAreTraced bool `protobuf:"varint,11,opt,name=siblings_are_traced,json=siblingsAreTraced,proto3" json:"siblings_are_traced,omitempty"`
 	// Another service has recorded an OAuth token, so the caller must ask with access_tokens. It is set from version 7.
 	SiblingsHaveTokens bool `protobuf:"varint,12,opt,name=siblings_have_tokens,json=siblingsHaveTokens,proto3" json:"siblings_have_tokens,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Those of access_tokens.known that EndSecrets has released. A caller that still sends one records it again.
+	ReleasedTokens [][]byte `protobuf:"bytes,13,rep,name=released_tokens,json=releasedTokens,proto3" json:"released_tokens,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NoteSecretsResponse) Reset() {
@@ -1294,6 +1296,13 @@ func (x *NoteSecretsResponse) GetSiblingsHaveTokens() bool {
 		return x.SiblingsHaveTokens
 	}
 	return false
+}
+
+func (x *NoteSecretsResponse) GetReleasedTokens() [][]byte {
+	if x != nil {
+		return x.ReleasedTokens
+	}
+	return nil
 }
 
 // How far one process has come with its requests without a token, which it numbers from 1.
@@ -1883,7 +1892,7 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x05marks\x18\x03 \x01(\fR\x05marks\"`\n" +
 	"\fSiblingToken\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12.\n" +
-	"\x05trace\x18\x02 \x01(\v2\x18.rootfence.v1.TokenTraceR\x05trace\"\xc7\x03\n" +
+	"\x05trace\x18\x02 \x01(\v2\x18.rootfence.v1.TokenTraceR\x05trace\"\xf0\x03\n" +
 	"\x13NoteSecretsResponse\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\fR\x04salt\x12\x1a\n" +
 	"\brecorded\x18\x02 \x03(\fR\brecorded\x12\x18\n" +
@@ -1896,7 +1905,8 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x0esibling_tokens\x18\n" +
 	" \x03(\v2\x1a.rootfence.v1.SiblingTokenR\rsiblingTokens\x12.\n" +
 	"\x13siblings_are_traced\x18\v \x01(\bR\x11siblingsAreTraced\x120\n" +
-	"\x14siblings_have_tokens\x18\f \x01(\bR\x12siblingsHaveTokensJ\x04\b\t\x10\n" +
+	"\x14siblings_have_tokens\x18\f \x01(\bR\x12siblingsHaveTokens\x12'\n" +
+	"\x0freleased_tokens\x18\r \x03(\fR\x0ereleasedTokensJ\x04\b\t\x10\n" +
 	"\"r\n" +
 	"\x10UnfencedProgress\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x16\n" +

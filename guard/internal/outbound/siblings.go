@@ -19,7 +19,7 @@ import (
 // endingSize is how many of a token's last bytes its trace has a hash of.
 const endingSize = 8
 
-var errSiblingsToken = errors.New("it quotes an OAuth token of another service, or one that this proxy has lost")
+var errSiblingsToken = errors.New("it quotes another service's OAuth token")
 
 // endingOf is short, so that it tells little of a token. Clusters store these, so it must never change.
 func endingOf(text []byte) uint16 {

@@ -1,9 +1,11 @@
 package outbound
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -80,11 +82,23 @@ func (k *Keeper) confirmTokens(ctx context.Context) error {
 		}
 		switch k.learnSiblings(answer); {
 		case answer.GetMissing() == 0:
+			k.recordAgainIfReleased(ctx, answer.GetReleasedTokens())
 			return nil
 		case hasAskedPeers:
 			return errLacksToken
 		}
 		k.tell()
+	}
+}
+
+// recordAgainIfReleased follows `service end-secrets`, so that a proxy which loses the present token can still tell.
+// After an error, the next confirmation tries again. It gives up the lock meanwhile.
+func (k *Keeper) recordAgainIfReleased(ctx context.Context, released [][]byte) {
+	token := k.grant.token
+	own := fingerprintOfToken(token)
+	if slices.ContainsFunc(released, func(other []byte) bool { return bytes.Equal(other, own) }) {
+		life := time.Until(k.grant.expiry)
+		_, _ = k.noteTokens(ctx, &apiv1.AccessTokens{Next: own, LifeMs: life.Milliseconds() + 1, Trace: traceOf(token)})
 	}
 }
 

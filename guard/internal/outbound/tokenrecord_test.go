@@ -58,6 +58,28 @@ func TestATokenThatWasRecordedLateStopsNobodyWhenItExpires(t *testing.T) {
 	})
 }
 
+func TestATokenInUseIsRecordedAgainAfterEndSecrets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var released [][]byte
+		node := sender(NewKeeper(slog.New(slog.DiscardHandler), nil))
+		node.NoteWith(func(_ context.Context, r *apiv1.NoteSecretsRequest) (*apiv1.NoteSecretsResponse, error) {
+			if next := r.AccessTokens.GetNext(); next != nil {
+				released = slices.DeleteFunc(released, func(f []byte) bool { return bytes.Equal(f, next) })
+			}
+			return &apiv1.NoteSecretsResponse{Salt: []byte("the salt"), ReleasedTokens: slices.Clone(released)}, nil
+		})
+		issue(node, "the-first-access-token", time.Hour)
+		issue(node, "the-second-access-token", time.Hour)
+		former := fingerprintOfToken("the-first-access-token")
+		released = [][]byte{former, fingerprintOfToken("the-second-access-token")}
+		time.Sleep(newsLife)
+		must.Do(t, must.Get(node.Current().credential(nil)).MaskSecrets([]byte("an answer")))
+		if synctest.Wait(); len(released) != 1 || !bytes.Equal(released[0], former) {
+			t.Errorf("%x are released, and only the former token should be", released)
+		}
+	})
+}
+
 func TestATokenThatIsIssuedAgainStaysMaskedForItsNewLife(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const token = "a-token-whose-life-slides"

@@ -46,7 +46,10 @@ func noteAccessTokens(
 		if t.ExpiresMs <= now.UnixMilli() || bytes.Equal(t.Fingerprint, r.Next) {
 			continue
 		}
-		if live = append(live, t); !t.Released && !hasFingerprint(offered, t.Fingerprint) {
+		live = append(live, t)
+		if isKnown := hasFingerprint(offered, t.Fingerprint); isKnown && t.Released {
+			answer.ReleasedTokens = append(answer.ReleasedTokens, t.Fingerprint)
+		} else if !isKnown && !t.Released {
 			answer.Missing++
 		}
 	}
@@ -103,21 +106,23 @@ func siblingsHaveTokens(state *pb.ControlState, service string) bool {
 	})
 }
 
-// describeSiblings returns what a proxy must know of the tokens whose text it need not have. Its API may quote those.
-// They are other services', since services do not tell each other their secrets, and its own service's released ones.
+// describeSiblings returns what a proxy must know of other services' tokens. Its API may quote those,
+// and services do not tell each other their secrets.
 func describeSiblings(state *pb.ControlState, service string, now time.Time) *apiv1.NoteSecretsResponse {
 	d := &draft{ControlState: state}
 	answer := &apiv1.NoteSecretsResponse{AloneWithTokens: true, SiblingsAreTraced: true}
 	for _, other := range state.UpstreamSecrets {
-		isOwn := other.Service == service
+		if other.Service == service {
+			continue
+		}
 		// A call can outlast its service's tokens, and a token can outlast its service.
 		searches := len(other.AccessTokens) > 0 || d.clusterVersion() >= topology.SeventhVersion
-		if !isOwn && searches && d.service(other.Service) != nil {
+		if searches && d.service(other.Service) != nil {
 			answer.AloneWithTokens = false
 		}
 		for _, t := range other.AccessTokens {
 			switch {
-			case t.ExpiresMs <= now.UnixMilli(), isOwn && (!t.Released || t.Trace == nil):
+			case t.ExpiresMs <= now.UnixMilli():
 			case t.Trace == nil:
 				answer.SiblingsAreTraced = false
 			default:

@@ -96,14 +96,12 @@ func TestEndSecretsKeepsTheTracesOfValidTokensAndFreesTheirRoom(t *testing.T) {
 			must.Do(t, d.recordToken("crm", round*limits.AccessTokens+n, trace, 0))
 		}
 		must.Get(d.endSecrets("crm"))
-		for _, service := range []string{"crm", "billing"} {
-			request := &apiv1.NoteSecretsRequest{AccessTokens: &apiv1.AccessTokens{}}
-			note := &pb.NoteSecrets{Service: service, Request: request}
-			got, _, err := noteAccessTokens(d.ControlState, note, time.UnixMilli(9))
-			if err != nil || got.Missing > 0 || len(got.SiblingTokens) != min(round, 2)*limits.AccessTokens {
-				t.Errorf("in round %d, %s lacks %d, has %d traces, and got %v",
-					round, service, got.GetMissing(), len(got.GetSiblingTokens()), err)
-			}
+		known := &apiv1.AccessTokens{Known: [][]byte{fmt.Appendf(nil, "%016d", round*limits.AccessTokens)}}
+		note := &pb.NoteSecrets{Service: "crm", Request: &apiv1.NoteSecretsRequest{AccessTokens: known}}
+		own, _, err := noteAccessTokens(d.ControlState, note, time.UnixMilli(9))
+		traces := len(describeSiblings(d.ControlState, "billing", time.UnixMilli(9)).SiblingTokens)
+		if err != nil || own.Missing > 0 || len(own.ReleasedTokens) != 1 || traces != min(round, 2)*limits.AccessTokens {
+			t.Errorf("in round %d, the service got %v and %v, and another has %d traces", round, own, err, traces)
 		}
 	}
 }

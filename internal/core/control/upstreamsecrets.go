@@ -149,7 +149,7 @@ func (r *role) noteSecrets(note *pb.NoteSecrets, reply replica.Answer[*apiv1.Not
 			reply(&apiv1.NoteSecretsResponse{
 				Salt: answer.GetSalt(), Missing: answer.GetMissing(),
 				AloneWithTokens: answer.GetAloneWithTokens(), SiblingTokens: answer.GetSiblingTokens(),
-				SiblingsAreTraced: answer.GetSiblingsAreTraced(),
+				SiblingsAreTraced: answer.GetSiblingsAreTraced(), ReleasedTokens: answer.GetReleasedTokens(),
 			}, err)
 		})
 		return
@@ -182,7 +182,7 @@ func (d *draft) setUpstreamSecrets(record *pb.UpstreamSecrets) {
 }
 
 // endSecrets empties a service's record of secrets. Its proxies and gateways then record again those that they send.
-// An OAuth token is recorded only once, and may still be in use, so its trace stays until it expires.
+// An OAuth token may still be valid, so its trace stays for other services until it expires.
 func (d *draft) endSecrets(name string) (*apiv1.AuditEvent, error) {
 	if err := d.clusterVersion().Require(topology.SixthVersion, "ending a service's former secrets"); err != nil {
 		return nil, err

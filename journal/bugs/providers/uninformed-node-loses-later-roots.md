@@ -10,6 +10,8 @@ Status: fixed in part.
 That compares two ages and not two times, so it needs only the rates of clocks that leases assume. The leader goes by the greater of its two clocks' ages, and an epoch that it does not remember counts as old.
 A retry also waits until its own node has paid that event's debt, since the first bound that a shard gets stands.
 
+**What failed.** With one request for each page, half of the later roots were still revoked in one run. A request that is held up carries too short an age, so the node now asks again after a slow answer.
+
 **Cost.** A leader keeps up to 65,536 times in memory. A payment of several debts reads the shard's live roots up to four times, where it read them once.
 
 **Still open.** The ages are not stored. After a change of the shard's leader or a restart of the nodes that knew, the retry still revokes the later roots. Stored times would have to be compared across machines, and a wrong clock would then spare a disabled person's agent.

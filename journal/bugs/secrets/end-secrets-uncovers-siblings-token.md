@@ -7,9 +7,10 @@ Status: fixed.
 **Cause.** `endSecrets` drops all of a service's recorded tokens, also the one that it still sends. A token is recorded only when it is fetched.
 
 **Fix.** From cluster version 7 the command marks the tokens as *released* and keeps them until they expire. No proxy must have a released token's text, and it takes no room from new ones, so the command still ends both refusals.
-Its trace goes to the other services, and to the service's own proxies, which could otherwise show a token that they have lost. Of the tokens that earlier runs released, the 512 that expire last stay.
-Having each proxy record its token again was not built, since the token would be uncovered until it did.
+Its trace still goes to the other services, and a proxy that goes on sending it records it again. Of the tokens that earlier runs released, the 512 that expire last stay.
 
-**Cost.** An answer that quotes a token which really was ended is withheld until that token expires, except at a proxy that has its text.
+**What failed.** Giving the traces to the service's own proxies too withheld answers after the owner had ended a lost token. `TestProxiesThatHaveAllLostATokenSendNothing` found that.
 
-**Tests.** [The case](../../../test/cases/proxy/end-secrets-uncovers-siblings-token.py), and `TestEndSecretsKeepsTheTracesOfValidTokensAndFreesTheirRoom`.
+**Cost.** Other services withhold an answer that quotes a token which really was ended, until that token expires.
+
+**Tests.** [The case](../../../test/cases/proxy/end-secrets-uncovers-siblings-token.py), `TestATokenInUseIsRecordedAgainAfterEndSecrets` and `TestEndSecretsKeepsTheTracesOfValidTokensAndFreesTheirRoom`.

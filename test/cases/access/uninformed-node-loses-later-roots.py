@@ -1,4 +1,4 @@
-# mark: fixed
+# mark: by-hand
 """A provider's retry spares the roots that were asked for since its first delivery, through whichever node.
 
 Two of six authority nodes hear of the first delivery, while the others are silent. Then those two are silent for a
