@@ -100,7 +100,8 @@ func TestEndSecretsKeepsTheTracesOfValidTokensAndFreesTheirRoom(t *testing.T) {
 		note := &pb.NoteSecrets{Service: "crm", Request: &apiv1.NoteSecretsRequest{AccessTokens: known}}
 		own, _, err := noteAccessTokens(d.ControlState, note, time.UnixMilli(9))
 		traces := len(describeSiblings(d.ControlState, "billing", time.UnixMilli(9)).SiblingTokens)
-		if err != nil || own.Missing > 0 || len(own.ReleasedTokens) != 1 || traces != min(round, 2)*limits.AccessTokens {
+		if err != nil || own.Missing > 0 || len(own.ReleasedTokens) != 1 ||
+			traces != min(round, 2)*limits.AccessTokens {
 			t.Errorf("in round %d, the service got %v and %v, and another has %d traces", round, own, err, traces)
 		}
 	}
