@@ -92,6 +92,8 @@ func (m *machine) planBirth(b *pb.Birth, room [][]byte) (out born, writes bool) 
 	}
 
 	missing, weight := 0, 0
+	// Steps that are born under their parent's new root follow it there, and get the room of followers.
+	areFollowers := parent.Birth != root && m.version >= topology.SeventhVersion
 	for data := b.Entries; len(data) > 0; {
 		var e manifest.Entry
 		e, data = manifest.NextEntry(data)
@@ -101,7 +103,7 @@ func (m *machine) planBirth(b *pb.Birth, room [][]byte) (out born, writes bool) 
 		}
 		out.carriers = append(out.carriers, key)
 		if key == nil {
-			missing, weight = missing+1, weight+e.Weight(root)
+			missing, weight, areFollowers = missing+1, weight+e.Weight(root), areFollowers && e.IsStep()
 		}
 	}
 	switch preferred := preferredHolders(record, parent, holding); {
@@ -115,7 +117,9 @@ func (m *machine) planBirth(b *pb.Birth, room [][]byte) (out born, writes bool) 
 	case isSuspended(record):
 		return born{err: errSuspended(root)}, false
 	}
-	if err := m.roomFor(missing, weight, root, record); err != nil {
+	// The plain limit comes first, since only its check has finished carriers sealed.
+	err := m.roomFor(missing, weight, root, record)
+	if err != nil && (!areFollowers || m.roomWithin(m.limitFor(true), missing, weight, root, record) != nil) {
 		return born{err: err}, false
 	}
 	return out, true

@@ -55,7 +55,7 @@ type rebindState interface {
 	hasRootHere(carrier ident.Carrier, root []byte) bool
 	staysBehind(step ident.Carrier, root []byte) bool
 	checkNotAlone(carrier ident.Carrier, request *pb.Rebind) error
-	familyOf(parent ident.Carrier, root []byte) (family *pb.Rebind, elsewhere []*pb.Adoption)
+	familyOf(parent ident.Carrier, root []byte, most int) (family *pb.Rebind, elsewhere []*pb.Adoption)
 	stepsLacking(parent ident.Carrier, root []byte) (atHome, ended [][]byte, elsewhere []*pb.Child)
 }
 

@@ -139,10 +139,12 @@ func (r *rebinder) rebindWithSteps(request *pb.Rebind, leftBehind *[][]byte, rep
 			ended()
 		})
 	}
+	// That many steps fit in one entry, and in an empty root beside their parent.
+	most := min(limits.Manifest, max(int(r.leader.Map().Proto.ManifestLimit)-1, 0))
 	var others pb.Rebind
 	var places []int
 	for i, key := range request.Carriers {
-		if family, elsewhere := r.familyOf(ident.CarrierFromKey(key), request.To); family != nil {
+		if family, elsewhere := r.familyOf(ident.CarrierFromKey(key), request.To, most); family != nil {
 			asked := all.add()
 			r.dropStopped(elsewhere, func(others []*pb.Adoption) {
 				start(family, others, i)
@@ -199,15 +201,17 @@ func (r *rebinder) dropStopped(steps []*pb.Adoption, done func(others []*pb.Adop
 	})
 }
 
-// familyOf returns nil unless the carrier is to be adopted with steps. If there are more of them than fit in one
-// entry, the rest follow afterwards.
-func (m *machine) familyOf(parent ident.Carrier, root []byte) (family *pb.Rebind, elsewhere []*pb.Adoption) {
+// familyOf returns nil unless the carrier is to be adopted with steps. If there are more than most of them, the
+// rest follow afterwards, and get the room of followers.
+func (m *machine) familyOf(
+	parent ident.Carrier, root []byte, most int,
+) (family *pb.Rebind, elsewhere []*pb.Adoption) {
 	atHome, _, named := m.stepsLacking(parent, root)
 	if len(atHome)+len(named) == 0 || m.hasRoot(parent, root) {
 		return nil, nil
 	}
-	atHome = atHome[:min(len(atHome), limits.Manifest)]
-	for _, child := range named[:min(len(named), limits.Manifest-len(atHome))] {
+	atHome = atHome[:min(len(atHome), most)]
+	for _, child := range named[:min(len(named), most-len(atHome))] {
 		elsewhere = append(elsewhere, &pb.Adoption{
 			Carrier: child.Carrier, Parent: parent.Key(), Spec: child.Spec,
 			Layouts: ident.Layouts(child.Layouts).Only(child.Spec.Services),

@@ -6,8 +6,6 @@ Status: fixed.
 
 **Cause.** Its steps got twice the manifest's limit, and its rebind only the plain one.
 
-**Fix.** [The extra room](full-new-root-refuses-step.md) was undone.
-
-**Cost.** That bug is open again.
+**Fix.** [The extra room](full-new-root-refuses-step.md) was undone, until a rebind's steps had it too.
 
 **Tests.** test/cases/authority/workflow-outgrows-every-rebind.py.

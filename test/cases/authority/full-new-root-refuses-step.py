@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A workflow is rebound into the last place of a root, and then spawns a step. A full root should take it, up to twice
 its limit. --control has the workflow's first root full, in place of its new one."""
 
