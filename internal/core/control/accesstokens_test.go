@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,15 +76,19 @@ func TestServicesHearOfEachOthersValidTokens(t *testing.T) {
 	for _, c := range []struct {
 		service         string
 		atMs            int64
-		tokens          int
+		tokens          string
 		alone, complete bool
 	}{
-		{"crm", 9, 1, true, true},
-		{"billing", 9, 2, false, false},
-		{"billing", 10, 0, false, true},
+		{"crm", 9, "3", true, true},
+		{"billing", 9, "13", false, false},
+		{"billing", 10, "", false, true},
 	} {
 		got := describeSiblings(d.ControlState, c.service, time.UnixMilli(c.atMs))
-		if len(got.SiblingTokens) != c.tokens || got.AloneWithTokens != c.alone || got.SiblingsAreTraced != c.complete {
+		numbers := ""
+		for _, token := range got.SiblingTokens {
+			numbers += strings.TrimLeft(string(token.Fingerprint), "0")
+		}
+		if numbers != c.tokens || got.AloneWithTokens != c.alone || got.SiblingsAreTraced != c.complete {
 			t.Errorf("%+v got %v", c, got)
 		}
 	}
