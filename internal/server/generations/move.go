@@ -11,6 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/base/phrase"
 	"github.com/rootfence/rootfence/internal/core/archive"
@@ -47,8 +48,10 @@ type arrival struct {
 
 func moveFile(number uint64) string { return fmt.Sprintf("%s/%012d.json", movesFolder, number) }
 
+func (m *move) arrivalsPrefix() string { return fmt.Sprintf("%012d-", m.number) }
+
 func (m *move) arrivalFile(node topology.NodeID) string {
-	return fmt.Sprintf("%s/%012d-%d.json", movesFolder, m.number, node)
+	return fmt.Sprintf("%s/%s%d.json", movesFolder, m.arrivalsPrefix(), node)
 }
 
 func (f folder) writeJSON(name string, value any) error {
@@ -99,6 +102,9 @@ func (f folder) beginMove(
 		}
 		return f.welcome()
 	}
+	if err := f.requireAllNodes(ctx, plan, setting.MovedFrom); err != nil {
+		return err
+	}
 	if err := f.depart(ctx, plan.Map.ClusterId, setting.MovedFrom, setting.Location, acceptLoss); err != nil {
 		return err
 	}
@@ -113,6 +119,30 @@ func (f folder) beginMove(
 		return err
 	}
 	return f.writeJSON(moveFile(m.number), m)
+}
+
+// requireAllNodes refuses a plan that lacks a node of the newest restore point, which would stay at the old place.
+// The old place may have a newer point than the copy.
+func (f folder) requireAllNodes(ctx context.Context, plan *config.Plan, from string) error {
+	p, err := f.newestPoint()
+	if store, unreadable := objectstore.Open(ctx, from); unreadable == nil {
+		// An old place that cannot be read is for depart to refuse.
+		old, _ := folder{store, f.generation}.newestPoint()
+		if old != nil && old.Map.ClusterId == plan.Map.ClusterId && (p == nil || old.Number > p.Number) {
+			p = old
+		}
+	}
+	if err != nil || p == nil {
+		return err
+	}
+	for _, node := range p.Map.Nodes {
+		// The point may be a backup's, and so have a node that the plan has since dropped.
+		known := slices.ContainsFunc(plan.Map.Nodes, func(n *apiv1.Node) bool { return n.Id == node.Id })
+		if !node.Removed && !known && plan.Node(node.Name) == nil {
+			return fmt.Errorf("this directory lacks the cluster's node %s; use a current copy of it", node.Name)
+		}
+	}
+	return nil
 }
 
 // placeInUse returns where the nodes write, which is not yet the plan's location if none has been restarted since
@@ -165,12 +195,14 @@ func (f folder) stageOfMove(from string) (moveStage, error) {
 	if err != nil || m == nil || m.From != from {
 		return unrecorded, err
 	}
-	arrivals, arrivalsErr := f.arrivals(m)
+	// A node that was added during the move is not in its list, and writes to the new place from its start.
+	files, listErr := f.store.List(f.name(movesFolder))
+	begun := slices.ContainsFunc(files, func(name string) bool { return strings.HasPrefix(name, m.arrivalsPrefix()) })
 	p, err := f.newestPoint()
-	switch err = errors.Join(err, arrivalsErr); {
+	switch err = errors.Join(err, listErr); {
 	case err != nil:
 		return unrecorded, err
-	case len(arrivals) == 0 && (p == nil || p.Number <= m.Point):
+	case !begun && (p == nil || p.Number <= m.Point):
 		return notBegun, nil
 	case p != nil && f.checkMove(p) == nil:
 		return finished, nil
@@ -178,9 +210,10 @@ func (f folder) stageOfMove(from string) (moveStage, error) {
 	return underWay, nil
 }
 
-func (f folder) arrivals(m *move) (map[topology.NodeID]arrival, error) {
+// arrivals returns those of the move's nodes, and of any others.
+func (f folder) arrivals(m *move, others ...topology.NodeID) (map[topology.NodeID]arrival, error) {
 	arrivals := map[topology.NodeID]arrival{}
-	for _, node := range m.Nodes {
+	for _, node := range slices.Concat(m.Nodes, others) {
 		var a arrival
 		if err := f.readJSON(m.arrivalFile(node), &a); err == nil {
 			arrivals[node] = a
@@ -224,8 +257,8 @@ func (k *Keeper) arrive(layout *topology.Map) (all bool, err error) {
 	if err != nil || m == nil || m.From != k.node.Archive.MovedFrom {
 		return err == nil, err
 	}
-	arrivals, err := f.arrivals(m)
-	if _, arrived := arrivals[k.node.ID]; err == nil && !arrived && slices.Contains(m.Nodes, k.node.ID) {
+	arrivals, err := f.arrivals(m, k.node.ID)
+	if _, arrived := arrivals[k.node.ID]; err == nil && !arrived {
 		var a arrival
 		if a.Point, err = f.points().Newest(); err == nil {
 			arrivals[k.node.ID], err = a, f.writeJSON(m.arrivalFile(k.node.ID), a)
