@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,7 +41,7 @@ If you interrupt the wait the move goes on, and the same command waits again.`,
 			isMoved := func(g *apiv1.GroupHealth) bool { return g.Name == request.Group }
 			line := "%s has moved from %s to %s."
 			if !slices.ContainsFunc(groupsOn(before, request.From), isMoved) {
-				if err := checkRepeatedMove(command.Context(), cluster, request); err != nil {
+				if err := checkRepeatedMove(command.Context(), cluster, before, request); err != nil {
 					return err
 				}
 				line = "%s had already left %s, and is on %s."
@@ -147,9 +148,17 @@ func makeWayForReplace(
 	return nil
 }
 
-func checkRepeatedMove(ctx context.Context, cluster *clusterFlags, request *apiv1.MoveReplicaRequest) error {
+// checkRepeatedMove also accepts the move of another partition in the group's log, since those move together.
+func checkRepeatedMove(
+	ctx context.Context, cluster *clusterFlags, health *apiv1.Health, request *apiv1.MoveReplicaRequest,
+) error {
+	logs := map[string]string{}
+	for _, g := range health.Groups {
+		logs[g.Name] = cmp.Or(g.Log, g.Name)
+	}
 	isRepeat, err := wasAudited(ctx, cluster, "move-replica", func(e *apiv1.AuditEvent) bool {
-		return e.Target == request.Group && e.Detail == request.From+" to "+request.To
+		ends, _, _ := strings.Cut(e.Detail, ", ")
+		return logs[e.Target] == logs[request.Group] && ends == request.From+" to "+request.To
 	})
 	if err == nil && !isRepeat {
 		err = fmt.Errorf("%s holds no replica of %s, and %s already holds one, so nothing was done; "+

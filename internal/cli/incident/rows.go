@@ -139,12 +139,19 @@ func (r *Rows) readTable(content []byte, epochs *List) error {
 	return nil
 }
 
+// namesCarrier passes over a date among other words, such as 11/25/2027, although it has the form of a carrier's id.
 func namesCarrier(line string) bool {
-	cells := strings.FieldsFunc(line, func(r rune) bool { return strings.ContainsRune(separators+" ", r) })
-	return slices.ContainsFunc(cells, func(cell string) bool {
-		_, err := ident.ParseCarrier(restore(strings.Trim(cleanest(cell), `"`)))
-		return err == nil
-	})
+	for cell := range strings.FieldsFuncSeq(line, func(r rune) bool { return strings.ContainsRune(separators, r) }) {
+		words := strings.Fields(cell)
+		for _, word := range words {
+			word = restore(strings.Trim(cleanest(word), `"`))
+			mayBeDate := len(words) > 1 && strings.Trim(word, "0123456789/") == ""
+			if _, err := ident.ParseCarrier(word); err == nil && !mayBeDate {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // UnknownEffects returns those of the set's ledgers whose outcome is still unknown or, with rows, those among the rows.

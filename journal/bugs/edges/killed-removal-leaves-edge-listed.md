@@ -9,3 +9,5 @@ Status: fixed.
 **Fix.** A removal saves the plan last, so its repeat still finds the edge.
 
 **Test.** `TestAnInterruptedRemovalOfAnEdgeCanBeRepeated`.
+
+A tester of the operator's tools found it too, by killing each command after each file that it writes. [That case](../../../test/cases/archive/killed-edge-removal-cannot-be-repeated.py) runs the real program.
