@@ -11,14 +11,10 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A Celery chord is refused](adapters/chord-is-refused.md) | open |
 | [An edited node's changed writes need a quadratic number of requests](adapters/edited-nodes-writes-take-quadratic-time.md) | open |
 | [A job's retry doubles a write when its agent's parallel calls come in another order](adapters/parallel-tools-double-write-in-retry.md) | open |
-| [A resumed subgraph repeats its finished writes if its delegate has another name](adapters/renamed-delegate-restarts-subgraph.md) | open |
-| [A failed write gets a new key if its delegate is tried again](adapters/retried-delegate-doubles-write.md) | open |
-| [A retry policy on an entrypoint repeats the writes of its finished tasks](adapters/retried-entrypoint-doubles-write.md) | open |
-| [A stopped agent with a checkpointer of its own got a new carrier in a retry](adapters/agent-with-memory-escapes-stop.md) | fixed in part |
 | [Jobs that BullMQ dropped as duplicates filled their root](adapters/dropped-duplicates-fill-root.md) | fixed in part |
-| [A person's edit of a retried subgraph is ignored, and the uncorrected write is made](adapters/edit-of-retried-subgraph-is-lost.md) | fixed in part |
 | [After an edit of the state, a node's corrected job got KEY_REUSED](adapters/edited-nodes-job-cannot-write.md) | fixed in part |
-| [A BullMQ job that is retried with `resetAttemptsStarted` doubles its agent's write](adapters/reset-job-doubles-agents-write.md) | fixed in part |
+| [A resumed subgraph repeats its finished writes if its delegate has another name](adapters/renamed-delegate-restarts-subgraph.md) | fixed in part |
+| [A failed write gets a new key if its delegate is tried again](adapters/retried-delegate-doubles-write.md) | fixed in part |
 | [A retried job repeated the effects of its agent or graph](adapters/retried-job-repeats-agent.md) | fixed in part |
 | [A retry cannot get past a bad answer that its subgraph has saved](adapters/retried-subgraph-keeps-its-bad-answer.md) | fixed in part |
 | [A retried job failed for good because its finished agent was sealed](adapters/retry-meets-sealed-agent.md) | fixed in part |
@@ -28,6 +24,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Two jobs with different ids could get one carrier](adapters/two-job-ids-share-one-carrier.md) | fixed in part |
 | [An agent with only unprotected tools ran on after a revoke](adapters/agent-runs-on-after-revoke.md) | fixed |
 | [Under createAgent's version v1, parallel sub-agents change carriers at a resumption](adapters/agent-v1-swaps-its-subgraphs-keys.md) | fixed |
+| [A stopped agent with a checkpointer of its own got a new carrier in a retry](adapters/agent-with-memory-escapes-stop.md) | fixed |
 | [In a job's retry, an agent's job got the carrier of a job with another id](adapters/agents-job-takes-other-jobs-carrier.md) | fixed |
 | [A write in needsApproval went out again when the approval came](adapters/approval-hook-writes-twice.md) | fixed |
 | [An approved AI SDK run ends with REVOKED under a live root](adapters/approvals-check-meets-sealed-agent.md) | fixed |
@@ -43,6 +40,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A live root's add hung while another root was suspended](adapters/debounced-add-waits-for-other-root.md) | fixed |
 | [A revoked root's queued BullMQ job runs under the token of a dropped duplicate](adapters/duplicates-update-moves-job-to-other-root.md) | fixed |
 | [In Python, an edit after an approval revives a stopped agent and repeats the node's writes](adapters/edit-after-approval-revives-stopped-agent.md) | fixed |
+| [A person's edit of a retried subgraph is ignored, and the uncorrected write is made](adapters/edit-of-retried-subgraph-is-lost.md) | fixed |
 | [An edit that takes one write away makes the next one again](adapters/edit-that-drops-a-write-doubles-the-next.md) | fixed |
 | [An edited node's parallel writes repeat an equal write](adapters/edited-nodes-parallel-writes-double.md) | fixed |
 | [An edit of a thread's state repeated the waiting node's writes](adapters/edited-state-doubles-write.md) | fixed |
@@ -65,11 +63,13 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A retried node's agent orders twice if its input is a HumanMessage](adapters/message-object-doubles-retried-agents-write.md) | fixed |
 | [A stopped agent in a named delegate gets a new carrier when its node is retried](adapters/named-delegate-does-not-keep-agent-stopped.md) | fixed |
 | [One GET was sent about 80 times](adapters/one-read-is-sent-a-hundred-times.md) | fixed |
+| [Celery's `send_task` raised TypeError for the option `app`](adapters/option-app-breaks-send-task.md) | fixed |
 | [A chain's later Celery task failed for good if the authority was away](adapters/outage-fails-chain-despite-retries.md) | fixed |
 | [An AI SDK agent's parallel tool calls with one id became one effect](adapters/parallel-calls-with-one-id-merge.md) | fixed |
 | [Subgraphs in parallel named delegates repeat their writes at a retry or a resumption](adapters/parallel-delegates-double-subgraphs-writes.md) | fixed |
 | [A run hung on a paused proxy, although it knew two healthy ones](adapters/paused-proxy-hangs-runs.md) | fixed |
 | [A Celery chain with a plain task between fenced ones stopped half way](adapters/plain-task-breaks-fenced-chain.md) | fixed |
+| [A BullMQ job's promotion overtook the update of its data](adapters/promotion-overtakes-update.md) | fixed |
 | [A model call that waited in LangChain's queue was sent with another root's token](adapters/queued-model-call-takes-other-roots-token.md) | fixed |
 | [A rate-limited BullMQ job is not taken for a retry, and doubles its agent's write](adapters/rate-limited-job-doubles-agents-write.md) | fixed |
 | [A fenced RealtimeAgent could not connect](adapters/realtime-agent-is-refused.md) | fixed |
@@ -77,10 +77,12 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A rebound agent with a checkpointer ended with its revoked run](adapters/rebound-graph-agent-ends-with-its-run.md) | fixed |
 | [A refusal of the read after a 303 was reported as the write's](adapters/refused-read-after-303-denies-write.md) | fixed |
 | [A Request that was given as options turned a DELETE into a GET](adapters/request-as-options-turns-delete-into-get.md) | fixed |
+| [A BullMQ job that is retried with `resetAttemptsStarted` doubles its agent's write](adapters/reset-job-doubles-agents-write.md) | fixed |
 | [A job that resumed its thread skipped the write of a subgraph without checkpoints](adapters/resumed-job-skips-subgraphs-write.md) | fixed |
 | [After a retry, an approval resumes the failed attempt's subgraph](adapters/resumption-meets-failed-attempts-subgraph.md) | fixed |
 | [A retried agent's parallel writes timed out while they waited for each other](adapters/retried-agents-writes-wait-in-turn.md) | fixed |
 | [A retried run finished the carrier of its queued job](adapters/retried-debounce-finishes-queued-job.md) | fixed |
+| [A retry policy on an entrypoint repeats the writes of its finished tasks](adapters/retried-entrypoint-doubles-write.md) | fixed |
 | [A retried node's subgraph returned the answer that the node had refused](adapters/retried-node-gets-subgraphs-old-answer.md) | fixed |
 | [A subgraph's retry repeated the writes of its finished nodes](adapters/retried-subgraph-doubles-write.md) | fixed |
 | [A retried subgraph repeats a write that has a key of its own](adapters/retried-subgraph-forgets-write-with-own-key.md) | fixed |
@@ -123,10 +125,11 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [An idle group repairs a loss in the store only once every group answers](archive/idle-group-waits-to-repair.md) | open |
-| [A root acts after the wait for the archive, although its revoke came during the wait](archive/no-revoke-while-store-is-down.md) | open |
+| [A restore that is killed after its claim cannot be finished or repeated](archive/killed-restore-leaves-no-cluster-file.md) | open |
 | [With the store down, a stop with an abandoned permit stayed pending and named no wait](archive/abandoned-stop-stays-pending.md) | fixed in part |
 | [An acknowledged stop was answered as forced once its root was archived or restored](archive/acknowledged-stop-turns-forced.md) | fixed in part |
 | [A member that stayed up, and lagged, let two rolled-back members skip the check](archive/lagging-member-clears-rollback.md) | fixed in part |
+| [A root acts after the wait for the archive, although its revoke came during the wait](archive/no-revoke-while-store-is-down.md) | fixed in part |
 | [After one accepted loss, a pack that is away for a moment makes an incident NOT_FOUND, and `audit` exit 0](archive/old-loss-makes-incident-not-found.md) | fixed in part |
 | [A restore lacked amendments from before the time that it called known](archive/restore-lacks-known-amendment.md) | fixed in part |
 | [After a restore, an `unknown` row cannot be amended](archive/restored-unknown-cannot-be-amended.md) | assumed |
@@ -172,11 +175,13 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [`status` said that a restore point had been read back, after its store had gone](archive/lost-point-called-whole.md) | fixed |
 | [A moved archive was called sound before it had the last packs](archive/move-called-sound-too-early.md) | fixed |
 | [The note of an archive's move refused good restores](archive/move-note-refused-good-restores.md) | fixed |
+| [A move of the archive that is taken back leaves a new node's rows at the other place](archive/move-taken-back-loses-new-nodes-rows.md) | fixed |
 | [After the newest disks were put back, other nodes ignored the group's leaders](archive/newest-disks-are-ignored.md) | fixed |
 | [`status` was healthy although a node had missed `archive set`](archive/node-without-archive-is-healthy.md) | fixed |
 | [A restore from 0.4.0's archive did not say that open calls are missing](archive/old-archive-lacks-open-calls-unsaid.md) | fixed |
 | [After a restore from a backup, the old nodes started again and committed](archive/old-cluster-acts-after-restore.md) | fixed |
 | [An old cluster that cannot reach the store runs on beside its restore](archive/old-cluster-runs-on.md) | fixed |
+| [A move of the archive from an old copy of the directory leaves an added node behind](archive/old-copys-move-leaves-node-behind.md) | fixed |
 | [An old root was found only by the exact case of an address](archive/old-roots-by-exact-case.md) | fixed |
 | [With an old trust file, `--older-point` left out history that was whole](archive/older-point-skips-whole-history.md) | fixed |
 | [A restore had no trace of an open permit](archive/open-permit-vanishes.md) | fixed |
@@ -214,6 +219,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The retry of a redirected request got `KEY_REUSED` once its root was archived, or if its location was long](archive/retry-after-307-of-archived-root.md) | fixed |
 | [A node that missed a move of the archive wrote to the old place](archive/returning-node-writes-to-old-archive.md) | fixed |
 | [Revoking a key on old disks hid the control group's rollback](archive/revoke-hides-control-rollback.md) | fixed |
+| [Roots expired while a half-upgraded cluster waited for the archive](archive/roots-expire-midway-through-upgrade.md) | fixed |
 | [A second restore's claim stopped no old node](archive/second-restores-claim-stops-no-old-node.md) | fixed |
 | [A corrected move forgot where the nodes were writing](archive/second-set-forgets-old-place.md) | fixed |
 | [A sink's node promised a revoke that it could not make in time](archive/sink-cannot-hold-views.md) | fixed |
@@ -230,7 +236,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [A rebound carrier's step was refused as soon as its new root was full](authority/full-new-root-refuses-step.md) | open |
 | [No certificate just after an acknowledgement](authority/no-certificate-after-acknowledgement.md) | open |
 | [The list of incidents counts a finished root once for each stopped carrier](authority/incident-list-counts-late-stops.md) | fixed in part |
 | [A partial stop is shown as acknowledged while a descendant acts](authority/partial-stop-is-shown-acknowledged.md) | fixed in part |
@@ -255,6 +260,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A rebound carrier's finish under a suspended root got OUTCOME_UNKNOWN](authority/finish-under-suspended-holder-is-unknown.md) | fixed |
 | [A bundle was called whole although it lacked a stopped carrier with an unknown outcome](authority/finished-carriers-stop-is-in-no-bundle.md) | fixed |
 | [A search for a root that had finished found none of its incidents](authority/finished-root-hides-its-incident.md) | fixed |
+| [A rebound carrier's step was refused as soon as its new root was full](authority/full-new-root-refuses-step.md) | fixed |
 | [A stop stayed half done for good, and its carrier went on committing](authority/half-done-stop-calls-live-carrier-revoked.md) | fixed |
 | [A Resume that had ended nothing got OVERRULED](authority/idle-resume-is-overruled.md) | fixed |
 | [A list of incidents since before 1970 never ended](authority/incidents-before-1970-spin.md) | fixed |
@@ -321,19 +327,24 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [An edge that reaches the sinks but no authority stays ready, so revokes behind a balancer are not made](edges/edge-without-authority-keeps-callers.md) | open |
-| [Python and TypeScript clients with many idle connections still cannot leave a cut-off edge](edges/sdks-idle-connections-stay-at-cut-off-edge.md) | open |
-| [Behind a balancer, a Go client stayed at a cut-off edge](edges/client-stays-at-cut-off-edge.md) | fixed in part |
 | [An edge with a certificate for its balancer's name blocked a rotation of the CA](edges/balancers-certificate-blocks-rotation.md) | fixed |
+| [Behind a balancer, a Go client stayed at a cut-off edge](edges/client-stays-at-cut-off-edge.md) | fixed |
 | [A Go client never left an edge whose zone was cut off](edges/client-stays-in-cut-off-zone.md) | fixed |
 | [An edge that was added again lost the operator's certificate and data directory](edges/edge-added-again-loses-its-certificate.md) | fixed |
 | [Through an edge, a token that was too large was called an unknown API key](edges/edge-calls-large-token-unknown-key.md) | fixed |
 | [While one sink is down, another's restart moves an edge to the third sink's odd upstream](edges/edge-stays-with-odd-node-in-a-tie.md) | fixed |
+| [An edge that reached the sinks but no authority kept its callers, so their revokes were not made](edges/edge-without-authority-keeps-callers.md) | fixed |
+| [A planned handover ended the revokes that waited at an edge as OUTCOME_UNKNOWN](edges/handover-ends-waiting-revoke-at-edge.md) | fixed |
+| [A killed `edge remove` left the edge in cluster.json for good](edges/killed-removal-leaves-edge-listed.md) | fixed |
 | [A good commit got `FORBIDDEN` because it shared a batch with another service's call](edges/mixed-batch-gets-forbidden.md) | fixed |
+| [Through an edge, a runaway root got about half of another root's calls refused](edges/one-root-fills-edge-for-others.md) | fixed |
 | [In an outage, an edge closed JSON callers' connections each second without notice](edges/outage-closes-hot-connections-unannounced.md) | fixed |
 | [A short outage moved an edge to one odd node's settings for good](edges/outage-moves-edge-to-odd-nodes-settings.md) | fixed |
+| [The protected clients refused the URL of a proxy at a development edge](edges/protected-client-refuses-dev-edge.md) | fixed |
 | [An edge whose public URL was its service's host answered 404 to every proxied call](edges/public-name-answers-404-for-upstream.md) | fixed |
+| [Python and TypeScript clients with many idle connections could not leave a cut-off edge](edges/sdks-idle-connections-stay-at-cut-off-edge.md) | fixed |
 | [Behind a balancer, the Python and TypeScript clients stayed at a cut-off edge](edges/sdks-stay-at-cut-off-edge.md) | fixed |
+| [One agent's waiting calls stalled the revokes that passed its edge](edges/waiting-agent-stalls-revokes-at-edge.md) | fixed |
 
 ## mcp
 
@@ -431,11 +442,9 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [`revoke --carrier` stops a carrier under a root that its question did not show](operating/stop-prompt-takes-unshown-root.md) | open |
 | [The console stopped the wrong agents, or said what was not so](operating/console-untruths.md) | fixed in part |
 | [A backup under test acknowledged the original's revoke](operating/copy-acknowledges-originals-revoke.md) | fixed in part |
 | [A node died, or froze, with the reader of its log](operating/log-reader-gone.md) | fixed in part |
-| [A worker's live token in its permit's operation, holder or reference reaches auditors](operating/permits-texts-show-token.md) | fixed in part |
 | [A refused `service add` used up the service's name](operating/refused-service-add-burns-name.md) | fixed in part |
 | [Replacing a running sink stranded its proxied calls](operating/replace-strands-proxied-calls.md) | fixed in part |
 | [A revoked API key started an epoch, and got its token](operating/revoked-key-gets-new-root.md) | fixed in part |
@@ -445,6 +454,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [`permit amend` ignored a second column of outcomes](operating/amend-ignores-second-outcome-column.md) | fixed |
 | [`permit amend` refused the row of a key that had been retried](operating/amend-refuses-row-of-retried-key.md) | fixed |
 | [`permit amend --from` silently skips the rows above a table's header](operating/amend-skips-rows-above-header.md) | fixed |
+| [`permit amend --from` refuses an export whose title has a date with slashes](operating/amend-takes-date-for-carrier.md) | fixed |
 | [One ledger row with fewer columns amended every unknown effect of its root](operating/amend-takes-rows-for-whole-root.md) | fixed |
 | [`status` and `safe-to-restart` took a node that answers for fit](operating/answering-is-not-fitness.md) | fixed |
 | [A live API key in a block's label reaches auditors and the archive](operating/blocks-label-shows-key.md) | fixed |
@@ -499,6 +509,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Pages that disagreed with each other, or with the code](operating/pages-and-code-disagreed.md) | fixed |
 | [Pages of 0.6.0 contradicted each other or the code](operating/pages-contradicted-each-other.md) | fixed |
 | [A paused edge brought back a removed trust, a withdrawn declaration or observe mode](operating/paused-edge-undoes-later-change.md) | fixed |
+| [A worker's live token in its permit's operation, holder or reference reaches auditors](operating/permits-texts-show-token.md) | fixed |
 | [A name such as `db1.e30.example.com` was taken for a token](operating/plain-name-is-taken-for-token.md) | fixed |
 | [Prune could delete a row whose permit was open](operating/prune-trusts-one-nodes-map.md) | fixed |
 | [The README's go get did not give a program that builds](operating/readme-go-get.md) | fixed |
@@ -506,6 +517,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [After a removal from elsewhere, an offline move left the cluster down](operating/removal-elsewhere-breaks-offline-move.md) | fixed |
 | [A repair left no line in the log](operating/repair-leaves-no-line.md) | fixed |
 | [A repeated filter dropped its first value](operating/repeated-flag-drops-its-first-value.md) | fixed |
+| [An interrupted move of a partition on a shared sink cannot be run again](operating/repeated-move-is-called-swapped.md) | fixed |
 | [A repeated `service add` made another key under the same id](operating/repeated-service-add-makes-other-key.md) | fixed |
 | [A repeated `service add` made another key while the service had no leader](operating/repeated-service-add-without-leader.md) | fixed |
 | [A node that was replaced during a move left its packs behind](operating/replaced-node-skips-move.md) | fixed |
@@ -528,10 +540,12 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A marked copy acknowledged the revoke of the original's key](operating/stale-address-reaches-copy-in-outage.md) | fixed |
 | [`safe-to-restart` said yes while a follower's disk was stalled](operating/stalled-disk-safe-to-restart.md) | fixed |
 | [With one broken link, `status` called a serving node silent](operating/status-calls-linked-node-dead.md) | fixed |
+| [`revoke --carrier` stops a carrier under a root that its question did not show](operating/stop-prompt-takes-unshown-root.md) | fixed |
 | [Stopping a backup under test made the original refuse every API key](operating/stopped-copy-locks-original-out.md) | fixed |
 | [A report counted shared survivors twice](operating/summary-counts-survivors-twice.md) | fixed |
 | [A pending stop in a list kept `suspend` from the live roots](operating/suspend-of-list-with-stop-spares-roots.md) | fixed |
 | [The table of `root list` named another root than the listed one](operating/table-revokes-root-without-its-space.md) | fixed |
+| [After a rotation of the CA in Kubernetes, no exit was attested any more](operating/tls-rotation-ends-attesting.md) | fixed |
 | [`top --root` called a root that does not exist quiet](operating/top-calls-unknown-root-quiet.md) | fixed |
 | [Two copies of the directory each sent the operator to the other](operating/two-copies-refuse-each-other.md) | fixed |
 | [Two copies of the directory rotate to the same revision](operating/two-copies-same-revision.md) | fixed |
@@ -544,7 +558,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [Edges keep a peak's calls for up to a minute](overload/edge-keeps-stale-calls.md) | open |
+| [Edges keep a peak's calls for up to a minute](overload/edge-keeps-stale-calls.md) | fixed in part |
 | [A mass revoke took sinks to five times their memory limit](overload/mass-revoke-passes-memory-limit.md) | fixed in part |
 | [Another partition's outage stalled a rebound carrier's reads for 15 s](overload/silent-partition-stalls-reads.md) | fixed in part |
 | [Abandoning a permit at an overloaded service ended authority nodes](overload/abandon-at-full-partition-kills-authority.md) | fixed |
@@ -571,9 +585,9 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 |---|---|
 | [Behind PgBouncer, a stopped process holds up a revoke](postgres-and-river/pgbouncer-stopped-holder-holds-revoke.md) | open |
 | [A plugin that encrypts arguments made a repeated insert act twice](postgres-and-river/plugin-makes-repeated-insert-act-twice.md) | open |
-| [A rebound agent's unique job ran twice](postgres-and-river/rebound-parents-unique-job-runs-twice.md) | open |
+| [A slow COMMIT behind a full PgBouncer is rolled back](postgres-and-river/slow-commit-behind-full-pooler.md) | open |
 | [A refused follow-up held the revoke that had refused it](postgres-and-river/follow-up-insert-holds-revoke.md) | fixed in part |
-| [A stopped carrier's unique job swallowed a live sibling's insert](postgres-and-river/stopped-siblings-unique-job-swallows-insert.md) | fixed in part |
+| [A rebound agent's unique job ran twice](postgres-and-river/rebound-parents-unique-job-runs-twice.md) | fixed in part |
 | [A suspension spent a River job's attempt](postgres-and-river/suspension-spends-jobs-attempt.md) | fixed in part |
 | [A COMMIT that was cancelled before its standby had it was confirmed](postgres-and-river/cancelled-commit-before-standby.md) | fixed |
 | [A guard's Close did not order its settlements before its return](postgres-and-river/close-without-ordering.md) | fixed |
@@ -597,8 +611,10 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A River worker's own middleware ran outside the permit](postgres-and-river/river-worker-middleware.md) | fixed |
 | [A running copy of PostgreSQL was taken for the original](postgres-and-river/running-copy-is-taken-for-the-original.md) | fixed |
 | [A service's other resolver voided pgguard's attempts](postgres-and-river/second-resolver-voids-transactions.md) | fixed |
+| [A resolver of another role did not cancel a slow COMMIT](postgres-and-river/signalling-resolver-leaves-slow-commit.md) | fixed |
 | [pgguard hung on a connection that fell silent at COMMIT](postgres-and-river/silent-connection-hangs-commit.md) | fixed |
 | [pgguard rolled back every COMMIT that took over 10 s](postgres-and-river/slow-commit-never-commits.md) | fixed |
+| [A stopped carrier's unique job swallowed a live sibling's insert](postgres-and-river/stopped-siblings-unique-job-swallows-insert.md) | fixed |
 | [A suspension made a job with one attempt act twice](postgres-and-river/suspension-repeats-jobs-effect.md) | fixed |
 | [Two promotions gave one identity](postgres-and-river/two-promotions-one-identity.md) | fixed |
 | [A unique job ran twice under one root](postgres-and-river/unique-job-runs-twice-under-one-root.md) | fixed |
@@ -607,6 +623,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [A provider's retry revoked roots that an uninformed node had created since the first delivery](providers/uninformed-node-loses-later-roots.md) | fixed in part |
 | [A signal that was sent again after a 503 revoked later roots](providers/signal-retry-takes-later-roots.md) | assumed |
 | [A 204 spared a person's roots, if its token had got a 503 for someone else](providers/bearer-for-another-subject-spares.md) | fixed |
 | [An OAuth token of the type BearerToken failed every request](providers/bearertoken-type-refused.md) | fixed |
@@ -629,12 +646,11 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [With a dead node, an observed service's suspension with a short wait never succeeds](proxy/dead-node-fails-short-suspensions.md) | open |
 | [Two siblings that mean two equal effects get one](proxy/equal-calls-of-siblings-are-one.md) | open |
+| [`service add --shared` cannot be given up half way](proxy/half-added-service-stays.md) | open |
 | [A plain 201 with a `Location` holds its revoke](proxy/location-of-no-job-holds-revoke.md) | open |
 | [Two siblings get one payment, and the certificate counts two](proxy/siblings-share-one-payment.md) | open |
 | [A request without a token lands after a suspension if its node stays silent](proxy/silent-proxy-escapes-suspension.md) | open |
-| [A sink without a replica refuses a newly added shared service](proxy/spare-sink-refuses-added-service.md) | open |
 | [A sibling's repeat of a redirected request pays again after an upgrade from 0.5.0](proxy/upgrade-changes-redirected-upstream-key.md) | open |
 | [An attempt that a node of 0.4.0 left open holds its revoke after the upgrade](proxy/upgraded-follower-never-voids.md) | open |
 | [`service set --job-never` panicked an authority of 0.4.0, which could not restart](proxy/job-never-crashes-old-authority.md) | fixed in part |
@@ -652,6 +668,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A key such as `3,3` lost its replay at the upgrade](proxy/comma-key-loses-its-replay.md) | fixed |
 | [A copy of a redirected request got `KEY_REUSED`, though its effect had happened](proxy/copy-of-redirected-request-gets-422.md) | fixed |
 | [A suspension that waits for a dead edge's request does not end after the minute](proxy/dead-edge-holds-waiting-suspension.md) | fixed |
+| [With a dead node, an observed service's suspension with a short wait never succeeds](proxy/dead-node-fails-short-suspensions.md) | fixed |
 | [A `service set` just after a proxy's first start kept half of a list](proxy/early-set-forgets-configured-headers.md) | fixed |
 | [An edge kept the settings of a node that was down](proxy/edge-keeps-dead-nodes-settings.md) | fixed |
 | [An edge's public name chose a service](proxy/edges-public-name-chooses-service.md) | fixed |
@@ -735,6 +752,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A slow answer with a length had no receipt](proxy/slow-answer-has-no-receipt.md) | fixed |
 | [A slow read was cut off while its agent retried it](proxy/slow-read-is-cut-off-while-its-agent-retries.md) | fixed |
 | [A SOAP request with one boundary was refused](proxy/soap-boundary-refused.md) | fixed |
+| [A sink without a replica refuses a newly added shared service](proxy/spare-sink-refuses-added-service.md) | fixed |
 | [A node that missed a change served by the old settings](proxy/stale-node-serves-by-old-settings.md) | fixed |
 | [A stop missed a job because a sibling had one at the same URL](proxy/stop-misses-job-taken-for-poll.md) | fixed |
 | [One stream of events held a suspension for good](proxy/subscription-holds-suspension.md) | fixed |
@@ -876,9 +894,9 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [After `service end-secrets`, an agent can read another service's valid OAuth token](secrets/end-secrets-uncovers-siblings-token.md) | open |
 | [Reasons that an earlier release stored still showed their secrets](secrets/old-reasons-show-secrets.md) | fixed in part |
 | [A resolver's question and a gateway's handshake skipped the record of secrets](secrets/resolver-and-handshake-skip-the-record.md) | fixed in part |
+| [A shared edge saw an isolated service's tokens, and can settle some such services' permits](secrets/shared-edge-reaches-isolated-service.md) | fixed in part |
 | [With two services before one API, an agent read the other's OAuth token](secrets/sibling-service-shows-oauth-token.md) | fixed in part |
 | [A former secret showed if it was unmarked, short or one of many](secrets/unrecorded-secret-shows.md) | fixed in part |
 | [A URL in a body can lead a client to send its token elsewhere](secrets/body-url-leads-token-away.md) | assumed |
@@ -889,6 +907,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [An operator's key sends another service's credential to a host that its file does not name](secrets/borrowed-file-goes-home-with-service.md) | fixed |
 | [A Host line in the credential file was never sent](secrets/credential-host-not-sent.md) | fixed |
 | [An answer in an EBCDIC charset showed the credential](secrets/ebcdic-answer-shows-credential.md) | fixed |
+| [After `service end-secrets`, an agent can read another service's valid OAuth token](secrets/end-secrets-uncovers-siblings-token.md) | fixed |
 | [After the upgrade, a placeholder that was replaced long ago withheld answers](secrets/former-placeholder-withholds-answers.md) | fixed |
 | [A restart unmasked the former secrets](secrets/former-secret-after-restart.md) | fixed |
 | [A former upstream's OAuth token was not masked](secrets/former-upstreams-token-shows.md) | fixed |
@@ -947,7 +966,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A child that started without a carrier fails although it was rebound](temporal/child-of-full-root-is-lost-despite-rebind.md) | open |
 | [An activity that a worker of 0.5.0 began does not move with its workflow](temporal/old-workers-activity-stays-behind.md) | open |
 | [A revoked parent's timeout ends its rebound child](temporal/parents-timeout-ends-rebound-child.md) | open |
-| [A workflow that completed under a suspension never started its detached child](temporal/suspension-loses-detached-child.md) | fixed in part |
 | [A child's start waited up to 512 s after a resume](temporal/temporal-child-waits-after-resume.md) | fixed in part |
 | [An activity waits for a service that it never calls](temporal/activity-waits-for-unrelated-service.md) | fixed |
 | [A revoked workflow's cleanup cancelled its rebound child by id](temporal/cleanup-cancels-rebound-child.md) | fixed |
@@ -959,6 +977,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A signal handler's failure ended a rebound child](temporal/signal-handler-ends-rebound-child.md) | fixed |
 | [A service's suspension filled a workflow's root with probes](temporal/suspended-service-fills-workflows-root.md) | fixed |
 | [A service's suspension filled a waiting workflow's history](temporal/suspended-service-terminates-wide-workflow.md) | fixed |
+| [A workflow that completed under a suspension never started its detached child](temporal/suspension-loses-detached-child.md) | fixed |
 | [A suspension that voided an effect spent the activity's attempt](temporal/suspension-spends-activitys-attempt.md) | fixed |
 | [A short suspension had Temporal terminate a workflow with large arguments](temporal/suspension-terminates-workflow-with-large-arguments.md) | fixed |
 | [After a suspension, activities started again with other arguments](temporal/temporal-arguments-change-under-suspension.md) | fixed |
@@ -992,7 +1011,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [Some fixes of 0.7.0 left weaker tests](tests/fixes-left-weaker-tests.md) | open |
+| [Some fixes of 0.7.0 left weaker tests](tests/fixes-left-weaker-tests.md) | fixed in part |
 | [The hostile table failed on a crowded machine](tests/hostile-table-on-a-crowded-machine.md) | fixed in part |
 | [The race stage did not check real nodes and edges](tests/race-stage-skips-the-nodes.md) | fixed in part |
 | [Two tests were eased after a failure](tests/tests-that-were-eased.md) | fixed in part |
@@ -1000,6 +1019,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The test of a node that is behind failed on a crowded machine](tests/backlog-test-fails-when-a-probe-is-late.md) | fixed |
 | [The independent check called a restore's abandoned permits violations](tests/checker-blames-abandoned-rows.md) | fixed |
 | [The drill reported its own lateness as a broken promise](tests/drill-blames-late-retries.md) | fixed |
+| [The gateway's tests ran out of time under the race detector](tests/large-tool-list-starves-gateway-tests.md) | fixed |
+| [Building the mutants took CI past its time](tests/mutants-builds-starve-other-stages.md) | fixed |
 | [The index called entries fixed whose own text left something open](tests/open-remainders-are-called-fixed.md) | fixed |
 | [Two tests of a refusal failed on a crowded machine](tests/refusals-in-tests-turn-unknown.md) | fixed |
 | [The simulator did not tell a replica that its node has an archive](tests/simulator-hides-archive-from-replica.md) | fixed |
