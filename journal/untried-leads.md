@@ -70,7 +70,6 @@ Testers of release 0.7.0 read these in the code, or saw them once, and made no s
 - An activity that a root's suspension refused goes on waiting while all its token's services are suspended, even if it calls none.
 - A worker with a refused key spawns an "asked" carrier for each question. Once the manifest is full, TOO_LARGE counts as "not revoked".
 - A Go run that cancelled by id under 0.6.0 keeps DefaultVersion, so its later cancellations and panics are unchecked.
-- Go treats every ErrVoided as a suspension, also that of a silent holder, so attempts may be unbounded.
 - If ListServiceSuspensions is slow or unavailable for one partition, it holds every wait of the worker.
 
 ## The adapters
@@ -78,11 +77,8 @@ Testers of release 0.7.0 read these in the code, or saw them once, and made no s
 - Celery: an outage or a full root inside `_pass_over_plain_task` is swallowed, so the chain's fenced part is lost with no error for the sender.
 - An OpenAI state that a process without the adapter approves and saves again should lose its field `rootfence`, and then escape a stop.
 - BullMQ: `updateData` on the job that a duplicate `add` returns stores the dropped, finished carrier's token in the real job.
-- AI SDK: a `prepareCall` that sets `prepareStep` replaces the adapter's, so there is no check before the model and no shared order in a job.
 - Parallel sub-agents of a job's agent are numbered by arrival, so a retry may swap a stopped one's carrier.
-- `Command(resume=.., update=..)` is not taken for an edit of the state, so the node's changed write gets `KEY_REUSED` (both languages).
-- A router that is itself wrapped in `fenced_node` still shares its node's keys (both languages). So do two wrapped functions that one node calls (Python).
-- A node that breaks out of its subgraph's stream leaves it `unfinished`, so a retry resumes it and may get the old answer.
+- Two wrapped functions that one node calls share their keys (Python).
 - An OpenAI job with a session that fails after its agent's turn was saved has a longer `history` in the retry, and so new keys.
 - The TypeScript guard sees no `Retry-After` in a `Headers` of another class, such as node-fetch's.
 - With two Celery applications, a chain of only plain tasks should get a carrier that nobody finishes.
@@ -91,12 +87,19 @@ Testers of release 0.7.0 read these in the code, or saw them once, and made no s
 
 These come from reading, unless they say otherwise.
 
-- An API key that is cut to 64 characters, or a token whose `~` is escaped twice, may pass the screen of keys and names. A void scope and a job's path are not screened.
-- A keyed stream that sends headers and no body may outlast its agent. An OAuth token that lives for a second may expire before its first use.
+- An API key that is cut to 64 characters, or a token whose `~` is escaped twice, may pass the screen of keys and names.
+- An OAuth token that lives for a second may expire before its first use.
 - `errDenied` advises `--job-never`, which may not apply after a 202.
-- `permit amend --from` may take a dated title above the header for a row.
 - `checkOwner` in the MCP gateway may let a stopped carrier read or cancel a rebound sibling's task. A sibling's lasting helper may keep a stopped carrier's thread alive for good.
 - A stop that is completed over an hour after its partial stop may fall into another incident. After a restore, a partial stop's bundle lacked the untraced descendant.
 - With the store down, the stop of a carrier that once had a forced and archived root got `OUTCOME_UNKNOWN`, where 0.6.0 said `FORCED`.
 - Midway through an upgrade, the check for room on a spare may count no reserve. A voter whose syncs take over 1.5 s may stop an election.
 - At its bound on failed reads, the MCP gateway could refuse only the reads that need a new spare, and keep its process.
+- A shard that is still down 5 s after a wait for the archive has ended can renew a view just before its kept cut arrives. A kept revoke of a root's newest epoch was once not made, on a crowded machine.
+- A node that is cut off when the cluster's first OAuth token is fetched does not withhold that token.
+- A restore in the middle of a move of the archive once dropped rows that were at the `--also-from` place. It reported the loss, with the wrong reason.
+- A rebound carrier that had just been stopped got `SUSPENDED` in place of `REVOKED` three times, once for 2 s.
+- After a restore, a repeated stop names either the root's revoke or the stop, if that root was archived below version 7. Restored state can include an effect from after "known until" whose row no export has.
+- Two threads that were seeded outside a run, with unwrapped nodes and one run name, once lost a write.
+- With the store down and a limited key, the console's lists of roots were still loading after 2 s.
+- The record of clients' calls has lacked lost unsynced writes, wrong clocks, limited keys, a proxy without a resolver, and S3.
