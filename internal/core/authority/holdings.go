@@ -239,6 +239,19 @@ func (m *machine) planHold(command *pb.Hold) (errs []error, writes bool) {
 	return errs, writes
 }
 
+// answerForFinalRoot is step 2 for a root that will never fence or release anything again, so it only confirms earlier
+// rebinds. The root's release cannot be relied on to refuse the others: after a restore, the root may list the id of a
+// lost carrier, which a new carrier has taken.
+func (m *machine) answerForFinalRoot(command *pb.Hold) []error {
+	errs, _ := m.planHold(command)
+	for i, key := range command.Carriers {
+		if errs[i] == nil && !wasRebound(m.holding(ident.CarrierFromKey(key)), command.Root) {
+			errs[i] = revokedTarget(ident.Root(command.Root))
+		}
+	}
+	return errs
+}
+
 // checkHold reports whether the root is to be added to the carrier.
 func (m *machine) checkHold(carrier ident.Carrier, root ident.Root) (missing bool, err error) {
 	birth := m.root(carrier.Birth)

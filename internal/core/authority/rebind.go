@@ -49,6 +49,7 @@ type rebindState interface {
 	planAdopt(a *pb.Adopt) (errs []error, writes bool)
 	gapsOfRebind(a *pb.Adopt) gapFinder
 	planHold(command *pb.Hold) (errs []error, writes bool)
+	answerForFinalRoot(command *pb.Hold) []error
 	bornPartitions(carrier ident.Carrier, birth *pb.RootRecord) []uint32
 	adoptedPartitions(a *pb.Adoption) []uint32
 	carrierEnded(carrier ident.Carrier) bool
@@ -112,6 +113,8 @@ type rebind struct {
 	queuedAt       replica.Instant
 	// confirmed says that the leadership has been confirmed since it came.
 	confirmed bool
+	// adopted is the new root's answer to step 1.
+	adopted *pb.CarrierResults
 	// errs has each carrier's refusal so far.
 	errs []error
 	// reply is nil once it has been called.
@@ -222,10 +225,13 @@ func (r *rebinder) sendAdoptions(shard topology.GroupID, n *adoptionQueue, now r
 	replica.Call(r.leader, shard, request, options, func(reply *pb.CarrierResultsList, err error) {
 		n.adopting -= carriers
 		for at, b := range sent {
+			if err == nil {
+				b.adopted = reply.Results[at]
+			}
 			for n, i := range b.remaining() {
 				b.errs[i] = err
 				if err == nil {
-					b.errs[i] = reason.FromProto(reply.Results[at].Errors[n])
+					b.errs[i] = reason.FromProto(b.adopted.Errors[n])
 				}
 			}
 			r.proposeHold(b)
@@ -307,7 +313,11 @@ func (r *rebinder) takeAdopts(request *pb.Adopts, reply replica.Answer[*pb.Carri
 				a = proto.CloneOf(a)
 				a.Ancestors = ancestors
 			}
-			r.takeAdopt(a, func(errs []error) { gather(i, carrierResults(errs)) })
+			r.takeAdopt(a, func(errs []error) {
+				results := carrierResults(errs)
+				results.RootIsFinal = r.peek(viewRoot(a.Root)).GetFinal()
+				gather(i, results)
+			})
 		})
 	}
 }
@@ -344,7 +354,11 @@ func (r *rebinder) proposeHold(b *rebind) {
 		}
 		r.awaitGrants(b)
 	}
-	decide(r.loop, func() ([]error, bool) { return r.planHold(hold) }, done, func() {
+	plan := func() ([]error, bool) { return r.planHold(hold) }
+	if b.adopted.GetRootIsFinal() {
+		plan = func() ([]error, bool) { return r.answerForFinalRoot(hold), false }
+	}
+	decide(r.loop, plan, done, func() {
 		entry := &pb.ShardEntry{Command: &pb.ShardEntry_Hold{Hold: hold}}
 		r.submit(entry, len(hold.Carriers), holdDelay, func(res result) { done(res.carrierErrors) })
 	})

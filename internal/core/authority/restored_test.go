@@ -274,3 +274,43 @@ func TestARestoreHasTheEventsThatAWebhookHadNotAccepted(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoredRootTakesNoNewCarrierThatHasALostOnesID(t *testing.T) {
+	g := newArchivingRig(t)
+	g.beginArchiving()
+	holder := g.root(issuer, "holder", 0)
+	birth := g.nameIn("birth", 1)
+	home := g.shardOf(birth)
+	older, _ := g.restore(birth) // This shard's part of the archive lacks all that follows.
+	work := func() error {
+		g.want(g.authorize(issuer, birth), "")
+		return g.rebind(issuer, g.child(itself(birth), "agent"), holder)
+	}
+	g.want(work(), "")
+	g.pass(5 * time.Second)
+	g.replace(holder)
+	home.machine, home.DB, home.role = older, older.mover.Stored.(store.DB), older.Lead(home)
+	g.want(work(), reason.Revoked)
+	if h := older.holding(ident.Carrier{Birth: birth, Ordinal: 1}); h.GetGrants() > 0 {
+		t.Errorf("the new carrier has a grant: %v", h)
+	}
+}
+
+func TestTheStopOfAnEndedCarrierNeedsNoListOfItsRoots(t *testing.T) {
+	g := newRig(t)
+	birth, holder := g.root(issuer, "birth", 0), g.root(issuer, "holder", 1)
+	carrier := g.child(itself(birth), "agent")
+	g.want(g.rebind(issuer, carrier, holder), "")
+	request := stopRequest(birth, carrier)
+	request.AllowedRoots = [][]byte{[]byte(birth)}
+	m := g.shardOf(birth).machine
+	record := m.root(birth)
+	record.Cut, record.Final, record.Carriers = &pb.CutRecord{}, true, 1
+	planned, _ := m.planStop(request)
+	g.want(planned.refusal, reason.Unavailable)
+
+	h := m.holding(carrier)
+	h.ReboundTo, h.Holders = h.Holders, nil // A restore's recall does so.
+	planned, _ = m.planStop(request)
+	g.want(planned.refusal, "")
+}

@@ -164,8 +164,10 @@ func (m *machine) planStop(s *pb.StopCarrier) (_ result, writes bool) {
 		return result{refusal: err}, false
 	}
 	isAllowed := func(other []byte) bool { return names(s.AllowedRoots, other) }
+	// A restore may have lost a root of such a carrier, which no caller can then have seen.
+	isOver := m.version >= topology.SeventhVersion && m.peek(root).Final && ended(m.peek(root), carrier)
 	switch isNew := m.answerToStop(root, carrier) == ""; {
-	case len(s.AllowedRoots) > 0 && !all(m.otherRoots(root, carrier), isAllowed):
+	case len(s.AllowedRoots) > 0 && !isOver && !all(m.otherRoots(root, carrier), isAllowed):
 		return result{refusal: reason.Unavailable.Errorf("carrier %s was rebound meanwhile; try again", carrier)}, false
 	case m.isPartial(s):
 		return result{}, len(m.gapsOfStop(s)(s.Ancestors)) == 0

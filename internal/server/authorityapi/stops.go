@@ -68,7 +68,8 @@ func (a *Server) RevokeCarrier(ctx context.Context, r *apiv1.RevokeCarrierReques
 	a.completeIfIdle(ctx, states)
 	waitCapped := time.Duration(r.GetWaitMs())*time.Millisecond > maxWait
 	reply, err := concludeRevoke(a.explainWaits(ctx, states...), waitCapped)
-	if err == nil && home.Abandoned {
+	lacksARoot := len(states) <= len(home.OtherRoots)
+	if err == nil && (home.Abandoned || lacksARoot) {
 		forced := reason.Forced.Errorf("carrier %s is fenced, but its stop is not acknowledged: "+
 			"a restore ended a root that held it, so one of its calls may still land", carrier)
 		forced.Revocations = reply.Revocations
@@ -107,6 +108,7 @@ func narrowed(allowed [][]byte, wanted []ident.Root) [][]byte {
 }
 
 // stopElsewhere returns the birth root's state, and then that of the stop under each other root.
+// It leaves out a root that a restore has lost, since nothing else makes a root forget a carrier that it has held.
 func (a *Server) stopElsewhere(
 	home *pb.StopState, request *pb.StopCarrier, until time.Time,
 ) ([]*apiv1.Revocation, error) {
@@ -114,6 +116,9 @@ func (a *Server) stopElsewhere(
 	err := relay.LeastSettled(relay.Concurrently(len(states), func(i int) error {
 		other, err := a.stopUnder(ident.Root(home.OtherRoots[i]), request, until)
 		states[i], partial[i] = other.GetRevocation(), other.GetPartial()
+		if errors.Is(err, reason.NotFound) {
+			return nil
+		}
 		return err
 	}))
 	if err != nil && !request.DryRun {
@@ -127,6 +132,7 @@ func (a *Server) stopElsewhere(
 			"cluster version 7 may still act, since a shard or the archive has not given its ancestors; " +
 			"the stop goes on, so repeat this call to see how far it has come, or revoke the carrier's roots")
 	}
+	states = slices.DeleteFunc(states, func(state *apiv1.Revocation) bool { return state == nil })
 	return slices.Insert(states, 0, home.Revocation), err
 }
 

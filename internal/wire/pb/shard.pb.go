@@ -761,8 +761,10 @@ type CarrierResults struct {
 	Errors []*commonv1.Error `protobuf:"bytes,1,rep,name=errors,proto3" json:"errors,omitempty"`
 	// As in RebindResponse.
 	StepsLeftBehind [][]byte `protobuf:"bytes,2,rep,name=steps_left_behind,json=stepsLeftBehind,proto3" json:"steps_left_behind,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In the reply to an Adopt: the root's revoke is final, so no carrier may be granted to it any more.
+	RootIsFinal   bool `protobuf:"varint,3,opt,name=root_is_final,json=rootIsFinal,proto3" json:"root_is_final,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CarrierResults) Reset() {
@@ -807,6 +809,13 @@ func (x *CarrierResults) GetStepsLeftBehind() [][]byte {
 		return x.StepsLeftBehind
 	}
 	return nil
+}
+
+func (x *CarrierResults) GetRootIsFinal() bool {
+	if x != nil {
+		return x.RootIsFinal
+	}
+	return false
 }
 
 // Cuts the epochs, or none if one is unknown. Reply: Revocations, as for Await.
@@ -2522,10 +2531,11 @@ const file_rootfence_internal_v1_shard_proto_rawDesc = "" +
 	"\x03tie\x18\x05 \x01(\x0e2\x1a.rootfence.internal.v1.TieR\x03tie\x12\x14\n" +
 	"\x05steps\x18\x06 \x03(\fR\x05steps\"U\n" +
 	"\x12CarrierResultsList\x12?\n" +
-	"\aresults\x18\x01 \x03(\v2%.rootfence.internal.v1.CarrierResultsR\aresults\"i\n" +
+	"\aresults\x18\x01 \x03(\v2%.rootfence.internal.v1.CarrierResultsR\aresults\"\x8d\x01\n" +
 	"\x0eCarrierResults\x12+\n" +
 	"\x06errors\x18\x01 \x03(\v2\x13.rootfence.v1.ErrorR\x06errors\x12*\n" +
-	"\x11steps_left_behind\x18\x02 \x03(\fR\x0fstepsLeftBehind\"\x84\x01\n" +
+	"\x11steps_left_behind\x18\x02 \x03(\fR\x0fstepsLeftBehind\x12\"\n" +
+	"\rroot_is_final\x18\x03 \x01(\bR\vrootIsFinal\"\x84\x01\n" +
 	"\x03Cut\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
