@@ -102,6 +102,7 @@ func (c *Certificate) judge(ev *evidence) error {
 			return err
 		}
 	}
+	c.Forced = c.Forced || c.Final && c.Stop != nil && c.Stop.Rest == RestForced
 	c.WaitingOn = ev.waits(slices.Sorted(maps.Keys(unfenced.all)))
 	switch {
 	case !c.Final:
@@ -111,7 +112,7 @@ func (c *Certificate) judge(ev *evidence) error {
 		}
 	case len(c.WaitingOn) > 0:
 		return fmt.Errorf("it is called final, but still waits for %s", c.WaitingOn[0])
-	case c.Counts.Indeterminate > 0:
+	case c.Counts.Indeterminate > 0, c.Stop != nil && c.Stop.Rest == RestForced:
 		c.Verdict = VerdictIndeterminate
 	case len(c.Observed) > 0:
 		c.Verdict = VerdictNotFullyFenced

@@ -23,7 +23,21 @@ type Stop struct {
 	Epoch uint32 `json:"epoch"`
 	// Carrier is the one that was named. A seal names none.
 	Carrier string `json:"carrier"`
+	// Rest is set if the stop is partial, which means that it may lack some of the carrier's descendants.
+	Rest Rest `json:"rest,omitzero"`
 }
+
+// Rest says what has become of the descendants that a partial stop may lack. A later stop of the same carrier, or the
+// epoch's revoke, takes them. A partial stop is not final before that cut is.
+type Rest string
+
+// The fates of those descendants.
+const (
+	// RestElsewhere means that only the other cut's certificate says what they did.
+	RestElsewhere Rest = "elsewhere"
+	// RestForced adds that a call of theirs may still land. The partial stop is then forced and indeterminate too.
+	RestForced Rest = "forced"
+)
 
 // IsSeal reports the stop of carriers that had ended, which the authority makes by itself. See Seals.
 func (s *Stop) IsSeal() bool { return s != nil && s.Carrier == "" }
@@ -58,6 +72,8 @@ func (ev *evidence) digestStop(in *Input) (err error) {
 	switch {
 	case err != nil || ev.find(named) == nil && in.Incomplete == nil && !ev.isSeal:
 		return fmt.Errorf("it is the stop of %.160q, which is not in its manifest", in.Stop.Carrier)
+	case !slices.Contains([]Rest{"", RestElsewhere, RestForced}, in.Stop.Rest):
+		return fmt.Errorf("it is a partial stop, and calls the rest %.40q", in.Stop.Rest)
 	case in.Format != SecondFormat || in.Services != nil || in.Stop.Root == in.Root.Name():
 		return errors.New("it is called a stop, and has the name or the fields of a root's certificate")
 	}

@@ -2,6 +2,7 @@ package certificate
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/rootfence/rootfence/api/leafv1"
@@ -32,6 +33,21 @@ func TestTheCertificateOfAStop(t *testing.T) {
 	golden(t, "stop.jsonl", export(h.rows))
 }
 
+func TestAPartialStopSaysSoAndSharesTheForceOfTheCutThatEndsIt(t *testing.T) {
+	for rest, want := range map[Rest]Verdict{RestElsewhere: VerdictQuiescent, RestForced: VerdictIndeterminate} {
+		h := stoppedLoop()
+		h.Stop.Rest = rest
+		c := h.verified(t)
+		var summary strings.Builder
+		if err := c.WriteSummary(&summary); err != nil {
+			t.Fatal(err)
+		}
+		if c.Verdict != want || c.Forced != (rest == RestForced) || !strings.Contains(summary.String(), "only some") {
+			t.Errorf("with the rest %s, the summary is:\n%s", rest, &summary)
+		}
+	}
+}
+
 func TestTheAuthorityCannotAlterAStop(t *testing.T) {
 	rootsType := predicateTypes[SecondFormat]
 	for name, edit := range map[string]func(*statement){
@@ -44,6 +60,8 @@ func TestTheAuthorityCannotAlterAStop(t *testing.T) {
 		"only the type of a stop": func(s *statement) { s.Predicate.Stop = nil },
 		"another epoch":           func(s *statement) { s.Predicate.Stop.Epoch++ },
 		"another named carrier":   func(s *statement) { s.Predicate.Stop.Carrier = s.Predicate.Carriers[1].ID },
+		"an unknown rest":         func(s *statement) { s.Predicate.Stop.Rest = "lost" },
+		"a forced rest":           func(s *statement) { s.Predicate.Stop.Rest = RestForced },
 		"one more ending": func(s *statement) {
 			s.Predicate.Endings.Stopped, s.Predicate.Carriers[0].Ended = []int{0, 2}, Stopped
 		},

@@ -29,9 +29,13 @@ func (c *Certificate) WriteSummary(w io.Writer) error {
 	out := bufio.NewWriter(w)
 	line := func(label, text string) { fmt.Fprintf(out, "%-10s %s\n", label, Printable(strings.TrimSpace(text))) }
 	if s := c.Stop; s != nil {
-		if s.IsSeal() {
+		switch {
+		case s.IsSeal():
 			line("seal", c.Root+", of carriers that had finished or were stopped")
-		} else {
+		case s.Rest != "":
+			line("stop", fmt.Sprintf("%s, of carrier %s and only some of its descendants", c.Root, s.Carrier))
+			line("partial", "the rest are in the certificate of a later stop of that carrier, or in the epoch's")
+		default:
 			line("stop", fmt.Sprintf("%s, of carrier %s and its descendants", c.Root, s.Carrier))
 		}
 		line("under", fmt.Sprintf("%s, epoch %d, whose other carriers this does NOT cover", s.Root, s.Epoch))

@@ -154,7 +154,7 @@ func (c Certifier) input(d *pb.RootDetail, revisions []*pb.Revision) *certificat
 	in.Endings = endingsOf(entriesOfDetail(d), d.Finished, d.Stopped)
 	in.Seals = sealsOf(d.LastSeal, d.Sealed, d.Root.Services)
 	if s := describeStop(d.Stop); s != nil {
-		in.Stop = &certificate.Stop{Root: s.Root, Epoch: s.Epoch, Carrier: s.Carrier}
+		in.Stop = &certificate.Stop{Root: s.Root, Epoch: s.Epoch, Carrier: s.Carrier, Rest: restOf(d)}
 	} else if d.Cut.Packed {
 		in.Services = d.Root.Services
 	}
@@ -176,4 +176,16 @@ func (c Certifier) input(d *pb.RootDetail, revisions []*pb.Revision) *certificat
 	}
 	in.Format = formatOf(d, in)
 	return in
+}
+
+// restOf says of a partial stop how the cut has ended that took the other descendants. That cut also has the stop's
+// own carriers, so it is forced whenever the stop is.
+func restOf(d *pb.RootDetail) certificate.Rest {
+	switch {
+	case !d.Stop.Partial:
+		return ""
+	case d.Evidence.GetForced():
+		return certificate.RestForced
+	}
+	return certificate.RestElsewhere
 }
