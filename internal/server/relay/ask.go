@@ -38,9 +38,12 @@ type Call struct {
 	uncertain bool
 }
 
-// Qualify keeps a refusal from saying that nothing was done, when an earlier attempt may have done it.
+// Qualify keeps a refusal from saying that nothing was done, when an earlier attempt may have done it. That attempt
+// may also be on its way still, and arrive once a root has room, a block is lifted or an epoch exists.
 func (call *Call) Qualify(err error) error {
-	if r := reason.Of(err); call.uncertain && (r.Temporary() || r == reason.OutcomeUnknown) {
+	r := reason.Of(err)
+	mayPass := r.Temporary() || r == reason.TooLarge || r == reason.Forbidden || r == reason.NotFound
+	if call.uncertain && (mayPass || r == reason.OutcomeUnknown) {
 		return reason.OutcomeUnknown.Errorf("%s did not confirm the request (%v); send the same request again",
 			call.To.Name, err)
 	}
@@ -91,7 +94,7 @@ func Retry(ctx context.Context, call *Call, attempt func(timeout time.Duration) 
 		r := reason.Of(err)
 		call.uncertain = call.uncertain || (call.Writes && r == reason.OutcomeUnknown)
 		if r != reason.OutcomeUnknown && !r.Temporary() {
-			return err
+			return call.Qualify(err)
 		}
 		// Only urgent work insists on an overloaded group.
 		backOff := r == reason.Overloaded && !call.Urgent || r == reason.Suspended
