@@ -21,6 +21,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/stopreport"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -239,7 +240,8 @@ func (r *revokeCommand) confirm(command *cobra.Command, plan *incident.Plan) err
 func (r *revokeCommand) round(ctx context.Context, c *client.Client, plan *incident.Plan, deadline time.Time) error {
 	revoke := func() error {
 		wait := min(max(time.Until(deadline), 0), progressInterval)
-		if r.carrier != "" {
+		// Before version 7, only a revoke puts a root that had finished into the stop's incident.
+		if r.carrier != "" && topology.Version(c.Map().ClusterVersion) >= topology.SeventhVersion {
 			return plan.RepeatStop(ctx, c, r.reason, wait)
 		}
 		return r.folder.Revoke(ctx, c, plan.Epochs, r.reason, wait)
