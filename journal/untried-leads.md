@@ -64,7 +64,6 @@ Testers of release 0.7.0 read these in the code, or saw them once, and made no s
 - A `pgguard` transaction that is given to another service's guard is recorded under its own DB's service. `Prune` may then delete its row while the permit is open, and a resolver would void a committed attempt.
 - `decide` in guard/httpguard/permits.go believes a resolver's `failed` about a 202 whose job cannot be followed. docs/guides/http.md says that it does not, after "a success".
 - The gateway records a 303 to a `tools/call` as `committed`, and an error with no id on a call's stream as `refused`.
-- A Python `act` that raises a `BaseException`, such as gevent's timeout, never tells the sink that it has stopped.
 - Python's and TypeScript's attempts get at most 8 s, where Go allows a bundle 20 ms more for each epoch.
 - A Go run's calls share one watch. A local activity that waits for a suspended service may keep a child's start waiting for up to 9 minutes after its root's resume.
 - An activity that a root's suspension refused goes on waiting while all its token's services are suspended, even if it calls none.

@@ -8,6 +8,7 @@ type Settings = Pick<
   ToolLoopAgentSettings<never, ToolSet>,
   "tools" | "toolApproval" | "prepareStep" | "onEnd" | "onFinish" | "_internal"
 >;
+type PrepareCall = NonNullable<ToolLoopAgentSettings<never, ToolSet>["prepareCall"]>;
 type Call = { prompt?: string | ModelMessage[]; messages?: ModelMessage[]; abortSignal?: AbortSignal };
 
 /** The end of an approval's id, which says which of its caller's agents of that name has asked. */
@@ -36,7 +37,9 @@ export function fencedAgent<Agent extends { version: "agent-v1"; settings: objec
     const ends = [plain.settings, call as Settings].map(({ onFinish, onEnd = onFinish }) => onEnd);
     const onEnd: Settings["onEnd"] = async (end) =>
       void (await Promise.allSettled(ends.map(async (each) => each?.(end))));
-    const own = new ToolLoopAgent<never, ToolSet>({ ...plain.settings, ...turn.adapt({ ...plain.settings, onEnd }) });
+    const settings = { ...plain.settings, ...turn.adapt({ ...plain.settings, onEnd }) };
+    const prepareCall = settings.prepareCall && turn.keepSteps(settings.prepareCall);
+    const own = new ToolLoopAgent<never, ToolSet>({ ...settings, prepareCall });
     return turn.hooks.run(() => begin(own, turn.bind({ ...call, onEnd: undefined, onFinish: undefined })));
   }
   plain.generate = async (call) => once(call, (own, call) => own.generate(call));
@@ -89,12 +92,7 @@ class Turn {
         ..._internal,
         generateId: () => `${(_internal?.generateId ?? generateId)()}${this.#policyMark}-rootfence${this.#ordinal}`,
       },
-      prepareStep: async (step) => {
-        await this.#endChecks([]);
-        await this.#agent.beforeModel();
-        this.#results = resultsIn([...step.initialMessages, ...step.responseMessages]);
-        return prepareStep?.(step);
-      },
+      prepareStep: this.#beforeStep(prepareStep),
       onEnd: async (end) => {
         const { content, toolCalls } = end.finalStep;
         for (const part of content) {
@@ -112,6 +110,24 @@ class Turn {
           if (end.finishReason !== "error" && answered.length >= toolCalls.length) await this.#agent.finish();
         }
       },
+    };
+  }
+
+  /** An agent's `prepareCall` may replace the `prepareStep` that `adapt` has given it, or leave it out. */
+  keepSteps(prepareCall: PrepareCall): PrepareCall {
+    return async (call) => {
+      const prepared = (await prepareCall(call)) ?? call;
+      if (prepared.prepareStep === call.prepareStep) return prepared;
+      return { ...prepared, prepareStep: this.#beforeStep(this.bind(prepared).prepareStep) };
+    };
+  }
+
+  #beforeStep(prepareStep: Settings["prepareStep"]): Settings["prepareStep"] {
+    return async (step) => {
+      await this.#endChecks([]);
+      await this.#agent.beforeModel();
+      this.#results = resultsIn([...step.initialMessages, ...step.responseMessages]);
+      return prepareStep?.(step);
     };
   }
 

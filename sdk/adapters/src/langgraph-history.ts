@@ -1,5 +1,8 @@
 // Says where tasks have stood in a graph's checkpoints, and which task of an earlier attempt a task stands for.
-import type { StateSnapshot } from "@langchain/langgraph";
+import { isCommand, type StateSnapshot } from "@langchain/langgraph";
+
+/** LangGraph stores the writes of a Command under this id. */
+const noTask = "00000000-0000-0000-0000-000000000000";
 
 export function positionOf(step: unknown, node: unknown, path: unknown): string {
   return JSON.stringify([step, node, ...[path].flat().filter((part) => typeof part !== "boolean")]);
@@ -11,6 +14,12 @@ export function nextStep({ metadata }: StateSnapshot): number {
 
 export function isEdit({ metadata }: StateSnapshot): boolean {
   return ["update", "fork"].includes(String(metadata?.source));
+}
+
+/** Returns whether this input, or an earlier one at this checkpoint, is a Command that updates the state. */
+export function hasUpdate(input: unknown, pendingWrites: [string, string, unknown][] = []): boolean {
+  const isStored = pendingWrites.some(([task, channel]) => task === noTask && !/^(__|branch:)/.test(channel));
+  return isStored || (isCommand(input) && Object.keys(input.update ?? {}).length > 0);
 }
 
 export function idsOf({ tasks }: StateSnapshot, step: number): Map<string, string> {

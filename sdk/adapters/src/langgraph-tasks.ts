@@ -14,7 +14,7 @@ import { ToolNode } from "@langchain/langgraph/prebuilt";
 import { Pregel } from "@langchain/langgraph/pregel";
 import { ambient, current, maxHeldBack, RootfenceError, type Work } from "rootfence";
 import { Calls } from "./langgraph-calls.js";
-import { firstIds, idsOf, idsToRepeat, isEdit, nextStep, positionOf } from "./langgraph-history.js";
+import { firstIds, hasUpdate, idsOf, idsToRepeat, isEdit, nextStep, positionOf } from "./langgraph-history.js";
 import { editingAs, isEditedAs, type Marks, marking, markOf } from "./langgraph-marks.js";
 import { maxGap, type Slot, Slots, snapshot, textOf } from "./langgraph-slots.js";
 import { Turn } from "./langgraph-turns.js";
@@ -23,6 +23,7 @@ import { within } from "./within.js";
 type Compiled = typeof Pregel.prototype;
 type Options = NonNullable<Parameters<Compiled["_streamIterator"]>[1]>;
 
+export const modelStep = ["rootfence", "model"];
 const graphKey = "__rootfence_graph";
 /** What LangGraph stores for a task that has not ended. */
 const waitingChannels = /^__(error|interrupt|resume)/;
@@ -96,7 +97,9 @@ export class Task {
     step.scope = ids;
     // In a new beginning a node has its carriers again, but a model makes other tool calls.
     const isNode = ids.length === 0 || ids[0] === "rootfence";
-    step.places.onUse = (what) => (what === "write" || !isNode) && this.graph.noteAction();
+    // A new beginning is meant to ask the model again, so the model's own requests are no actions.
+    const isModel = ids.join() === modelStep.join();
+    step.places.onUse = (what) => !isModel && (what === "write" || !isNode) && this.graph.noteAction();
     return step;
   }
 
@@ -142,6 +145,8 @@ export class Graph {
   readonly #ordinal: number;
   /** By position, the id of the first task that stood there. */
   #firstIds = new Map<string, string>();
+  /** The ids of the waiting tasks whose state a Command has updated. That makes no checkpoint. */
+  readonly #updated = new Set<string>();
   #toRepeat = new Map<string, string[]>();
   readonly #tasks = new Map<string, Task>();
   readonly #calls = new Calls();
@@ -188,7 +193,8 @@ export class Graph {
     // Under a task of a graph that began outside the run, the thread's state is that graph's.
     const isReadable = graph.isSaved && graph.#thread !== undefined && (parent || !__pregel_scratchpad);
     if (isReadable && graph.#prefix) graph.#firstIds = firstIds(await graph.#history(compiled, graph.#prefix));
-    else if (isReadable) await graph.#readEdits(compiled, namespace, checkpoint_id ?? checkpoint_map?.[namespace]);
+    else if (isReadable)
+      await graph.#readEdits(compiled, input, namespace, checkpoint_id ?? checkpoint_map?.[namespace]);
 
     const holdsRun = isReadable && !parent;
     const turn = holdsRun && !checkpoint_id ? await graph.#takeTurn(compiled, input, options) : { input, marks: {} };
@@ -359,7 +365,10 @@ export class Graph {
     const own = id ? [`${metadata.langgraph_node}:${id}`] : actual.slice(-1);
     const task = new Task(this, namespace, [...(this.#prefix ?? above), ...own], this.#tasks.get(namespace));
     task.isEdited =
-      this.#isEdited || identity.namespace !== namespace || (!this.#prefix && this.#firstIds.has(position));
+      this.#isEdited ||
+      identity.namespace !== namespace ||
+      this.#updated.has(namespace.split(":").at(-1) ?? "") ||
+      (!this.#prefix && this.#firstIds.has(position));
     this.#tasks.set(namespace, task);
     return task;
   }
@@ -381,12 +390,13 @@ export class Graph {
   }
 
   /** An edit makes a checkpoint, in which the waiting tasks have new ids and a later step. */
-  async #readEdits(compiled: Compiled, namespace: string, checkpoint?: string): Promise<void> {
+  async #readEdits(compiled: Compiled, input: unknown, namespace: string, checkpoint?: string): Promise<void> {
     let state = await this.#state(compiled, namespace, checkpoint);
     const step = nextStep(state);
     const saved = state.tasks.length > 0 ? await this.#saved(namespace, checkpoint) : undefined;
     if (saved && markOf(saved.checkpoint, "graph").length === 0)
       for (const { id } of state.tasks) this.#oldTasks.add(id);
+    if (saved && hasUpdate(input, saved.pendingWrites)) for (const { id } of state.tasks) this.#updated.add(id);
     let waiting = idsOf(state, step);
     while (state.parentConfig && isEdit(state)) {
       const edit = state.metadata;

@@ -5,7 +5,7 @@ import { AsyncCaller } from "@langchain/core/utils/async_caller";
 import { isGraphBubbleUp } from "@langchain/langgraph";
 import { type AgentMiddleware, createMiddleware, ToolMessage } from "langchain";
 import { RootfenceError, type Work } from "rootfence";
-import { enteredWork, type Graph, outsideNames, runningTask } from "./langgraph-tasks.js";
+import { enteredWork, type Graph, modelStep, outsideNames, runningTask } from "./langgraph-tasks.js";
 
 type Hook = (first: { toolCall?: { id?: string } }, ...rest: unknown[]) => unknown;
 
@@ -34,7 +34,7 @@ export function fenced<const Others extends readonly AgentMiddleware[] = []>(
     async wrapModelCall(request, handler) {
       await agent().beforeModel();
       return runningTask()
-        .step(agent(), "rootfence", "model")
+        .step(agent(), ...modelStep)
         .run(() => handler(request));
     },
     async wrapToolCall(request, handler) {

@@ -21,11 +21,11 @@ export class Order {
   readonly jobs = new Map<string, string>();
   /** It ends once the last write so far has its number. */
   numbered: Promise<unknown> = Promise.resolve();
-  /** It ends once the last write that was sent in turn has its answer. */
-  answered: Promise<unknown> = Promise.resolve();
+  /** By queue, a promise that ends once its last write so far can no longer meet an earlier attempt's. */
+  readonly answered = new Map<string, Promise<unknown>>();
   /** The services at which a write has been no replay, so that the earlier attempt's writes lie behind. */
   readonly caughtUp = new Set<string>();
-  /** After an edit: which write has had an answer at a place, and which of the equal writes has tried it. */
+  /** After an edit: which write has had an answer at a place, and which of the equal writes may have acted there. */
   readonly held = new Map<string, number>();
 
   constructor(id: string) {
@@ -103,10 +103,14 @@ export class Places {
   /** Sends a write once those that were given here before it can no longer meet an earlier attempt's. */
   inTurn<T>(service: string, send: () => Promise<T>, isNew: (answer: T) => boolean): Promise<T> {
     const { answered, caughtUp } = this.#order;
-    const sent = answered.then(send);
-    this.#order.answered = answered
+    // An edit moves a write only among those to its service. An agent's refused write must stop those to all others.
+    const queue = this.shared ? "" : service;
+    const earlier = answered.get(queue) ?? Promise.resolve();
+    const sent = earlier.then(send);
+    const passed = earlier
       .then(async () => caughtUp.has(service) || (isNew(await sent) && caughtUp.add(service)))
       .catch(() => {});
+    answered.set(queue, passed);
     return sent;
   }
 
@@ -124,6 +128,8 @@ export class Places {
         return answer;
       } catch (error) {
         if (reasonOf(error) !== "KEY_REUSED") throw error;
+        // A write that looks equal here may differ by a header, so only the service can refuse it this place.
+        held.delete(trial);
       }
     }
   }

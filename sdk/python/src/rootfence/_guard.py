@@ -218,6 +218,19 @@ class Guard:
                 result = act(attempt)
         except (Exception, asyncio.CancelledError) as error:  # An act is not async, so that came from its own loop.
             raised = error
+        except (KeyboardInterrupt, SystemExit):
+            # A signal may have raised this, while the act waits for a thread or a child that still sends.
+            raise
+        except BaseException as error:
+            # Its raiser, such as gevent's timeout, must get it back.
+            with contextlib.suppress(Error):
+                self._conclude(admitted, attempt, None, error, read)
+            raise
+        return self._conclude(admitted, attempt, result, raised, read)
+
+    def _conclude(
+        self, admitted: Json, attempt: Attempt, result: Result | None, raised: BaseException | None, read: bool
+    ) -> Receipt:
         stays_open = f"the upstream gave no certain answer, so attempt {attempt.id} stays open"
         if not _is_understood(result):
             # A future or a stream may send at any time, so the sink is not told that the holder has stopped.

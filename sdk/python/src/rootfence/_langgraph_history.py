@@ -5,7 +5,9 @@ from collections.abc import Sequence
 from itertools import pairwise
 from json import dumps
 
-from langgraph.types import StateSnapshot
+from langgraph._internal._constants import NULL_TASK_ID
+from langgraph.checkpoint.base import CheckpointTuple
+from langgraph.types import Command, StateSnapshot
 
 
 def position_of(step: int, node: str, path: Sequence[object]) -> str:
@@ -18,6 +20,13 @@ def next_step(state: StateSnapshot) -> int:
 
 def is_edit(state: StateSnapshot) -> bool:
     return (state.metadata or {}).get("source") in ("update", "fork")
+
+
+def has_update(input: object, saved: CheckpointTuple) -> bool:
+    """Return whether this input, or an earlier one at this checkpoint, is a Command that updates the state."""
+    channels = [channel for task, channel, _ in saved.pending_writes or () if task == NULL_TASK_ID]
+    is_stored = any(not channel.startswith(("__", "branch:")) for channel in channels)
+    return is_stored or (isinstance(input, Command) and bool(input.update))
 
 
 def ids_of(state: StateSnapshot, step: int) -> dict[str, str]:

@@ -11,7 +11,7 @@ import itertools
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Generator, Iterator
-from contextlib import aclosing, contextmanager, suppress
+from contextlib import aclosing, closing, contextmanager, suppress
 from contextvars import ContextVar
 from typing import Any, Literal
 
@@ -29,7 +29,7 @@ from ._ambient import current, entered_work, locators
 from ._branch import MAX_HELD_BACK, Branch
 from ._errors import Error
 from ._langgraph_calls import Calls
-from ._langgraph_history import first_ids, ids_of, ids_to_repeat, is_edit, next_step, position_of
+from ._langgraph_history import first_ids, has_update, ids_of, ids_to_repeat, is_edit, next_step, position_of
 from ._langgraph_marks import mark, mark_of
 from ._langgraph_slots import MAX_GAP, RENAMED, SIBLINGS_PATIENCE, Slot, Slots, snapshot
 from ._langgraph_turns import Turn
@@ -41,6 +41,7 @@ _Compiled = Pregel[Any, Any, Any, Any]
 _Read = tuple[Literal["state", "tuple", "pause"], RunnableConfig]
 _Reads = Generator[_Read, Any, None]
 """It yields what it needs from the checkpointer, so that it serves both `stream` and `astream`."""
+MODEL_STEP = ("rootfence", "model")
 _BREAKPOINTS = ("interrupt_before", "interrupt_after")
 _GRAPH = "__rootfence_graph"
 _PAUSE = 0.05
@@ -85,7 +86,8 @@ class Task:
         step.scope = ids
         # In a new beginning a node has its carriers again, but a model makes other tool calls.
         is_node = not ids or ids[0] == "rootfence"
-        slots = self.graph.slots
+        # A new beginning is meant to ask the model again, so the model's own requests are no actions.
+        slots = [] if ids == MODEL_STEP else self.graph.slots
 
         def on_use(what: str) -> None:
             for slot in slots if what == "write" or not is_node else ():
@@ -153,6 +155,8 @@ class Graph:
         self._ordinal = 0 if starter or self.is_saved else caller.places.count("graph")
         # By position, the id of the first task that stood there.
         self._first_ids: dict[str, str] = {}
+        # The ids of the waiting tasks whose state a Command has updated. That makes no checkpoint.
+        self._updated: set[str] = set()
         self._to_repeat: dict[str, deque[str]] = {}
         self._tasks: dict[tuple[str, int], Task] = {}
         self._latest: dict[str, Task] = {}
@@ -251,8 +255,11 @@ class Graph:
     def _read_edits(self, latest: RunnableConfig) -> _Reads:
         """An edit makes a checkpoint, in which the waiting tasks have new ids and a later step."""
         state = yield "state", latest
-        if state.tasks and (saved := (yield "tuple", latest)) and not mark_of(saved.checkpoint, "graph"):
-            self.old_tasks = {task.id for task in state.tasks}
+        if state.tasks and (saved := (yield "tuple", latest)):
+            if not mark_of(saved.checkpoint, "graph"):
+                self.old_tasks = {task.id for task in state.tasks}
+            if has_update(self.input, saved):
+                self._updated = {task.id for task in state.tasks}
         step = next_step(state)
         waiting = ids_of(state, step)
         while (earlier := self._before(state)) and is_edit(state):
@@ -280,6 +287,11 @@ class Graph:
         """A task's retry starts the agent again with this carrier, so no seal may take it yet."""
         self._answered.append(agent)
         self._finish_agents(MAX_HELD_BACK)
+
+    def set_paused(self, is_paused: bool) -> None:
+        """A reader may leave the stream at any chunk, and Python may close it only after that reader's retry."""
+        if self.slot:
+            self.slot.state = "paused" if is_paused else "running"
 
     def close(self, *, has_failed: bool) -> None:
         if not self._parent:
@@ -335,7 +347,10 @@ class Graph:
             name = f"{node}:{self._first_ids[position]}"
         task = Task(self, namespace, [*prefix, name], earlier)
         task.is_edited = (
-            self._is_edited or first != namespace or (self._prefix is None and not namespace.endswith(name))
+            self._is_edited
+            or first != namespace
+            or namespace.rpartition(":")[2] in self._updated
+            or (self._prefix is None and not namespace.endswith(name))
         )
         return task
 
@@ -421,7 +436,11 @@ def _stream(self: _Compiled, input: object, config: RunnableConfig | None = None
                 what, at = reads.send(graph.reader.get_state(at) if what == "state" else graph.saver.get_tuple(at))
     graph.set_resumable(True)
     try:
-        yield from _plain["stream"](self, graph.input, graph.config, **graph.options(options))
+        with closing(_plain["stream"](self, graph.input, graph.config, **graph.options(options))) as chunks:
+            for chunk in chunks:
+                graph.set_paused(True)
+                yield chunk
+                graph.set_paused(False)
     except Exception:
         graph.close(has_failed=True)
         raise
@@ -446,7 +465,11 @@ async def _astream(
     try:
         async with aclosing(_plain["astream"](self, input, config, **options)) as chunks:
             async for chunk in chunks:
+                if graph:
+                    graph.set_paused(True)
                 yield chunk
+                if graph:
+                    graph.set_paused(False)
     except Exception:
         if graph:
             await in_thread(functools.partial(graph.close, has_failed=True))

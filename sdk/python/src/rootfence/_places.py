@@ -29,12 +29,12 @@ class Order:
     """If the order is shared, the number that each place in a step was given."""
     unsettled: dict[str, list[tuple[int, "Places"]]] = field(default_factory=dict)
     """By request, the writes whose callers got no answer that settles them. A repeat must have the same number."""
-    answered: threading.Event | None = None
-    """It is set once the last write so far can no longer meet an earlier attempt's."""
+    answered: dict[str, threading.Event] = field(default_factory=dict)
+    """By queue, an event that is set once its last write so far can no longer meet an earlier attempt's."""
     caught_up: set[str] = field(default_factory=set)
     """The services at which a write has been no replay, so that the earlier attempt's writes lie behind."""
     held: dict[tuple[str, int], int] = field(default_factory=dict)
-    """After an edit: which write has had an answer at a place, and which of the equal writes has tried it."""
+    """After an edit: which write has had an answer at a place, and which of the equal writes may have acted there."""
     lock: threading.Lock = field(default_factory=threading.Lock)
 
 
@@ -84,10 +84,14 @@ class Places:
                 self._order.numbers[digest(self.step, what, _next(self._counts, what))] = number
             return number
 
-    def take_turn(self, answered: threading.Event) -> threading.Event | None:
-        """Return the event that was given for the write before this one."""
+    def take_turn(self, service: str, answered: threading.Event) -> threading.Event | None:
+        """Return the event that was given for the write before this one.
+
+        An edit moves a write only among those to its service. An agent's refused write must stop those to all others.
+        """
+        queue = "" if self.shared else service
         with self._order.lock:
-            earlier, self._order.answered = self._order.answered, answered
+            earlier, self._order.answered[queue] = self._order.answered.get(queue), answered
         return earlier
 
     @property
@@ -111,6 +115,8 @@ class Places:
             except Error as error:
                 if error.reason != "KEY_REUSED":
                     raise
+                # A write that looks equal here may differ by a header, so only the service can refuse it this place.
+                order.held.pop((request, number), None)
             else:
                 order.held[service, number] = own
                 return answer

@@ -186,7 +186,7 @@ class Work:
             raise _divergence()
         number = self.places.take(service, request)
         settled, answered = False, threading.Event()
-        earlier = self.places.take_turn(answered)
+        earlier = self.places.take_turn(service, answered)
         tried: list[int] = []
         own_key = self.places.key_of_write(self.branch.path, request, number)
 

@@ -29,6 +29,7 @@ _EDITED = "rootfence_edited"
 _MUTABLE = ("args", "kwargs", "headers", "chain", "callbacks", "errbacks")
 _SUCCEEDED = ("succeeded",)
 _MIN_SECRET = 32
+_NO_CHORDS = "a fenced task cannot be in a chord, lead to one or follow one; use a chain, or end with the group"
 _SUSPENDED_DELAY = 2
 # Those that have fenced tasks. Celery's `current_app` is another one in any thread but the one that made them.
 _apps: WeakSet[Celery] = WeakSet()
@@ -59,9 +60,7 @@ class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
     def apply_async(self, args: Any = None, kwargs: Any = None, *more: Any, **options: Any) -> Any:
         # A chord's body is sent by whichever task ends last, so a retry could give it another carrier and other keys.
         if _leads_to_chord(options):
-            raise Error(
-                "INVALID", "a fenced task cannot be in a chord or lead to one; use a chain, or end with the group"
-            )
+            raise Error("INVALID", _NO_CHORDS)
         return super().apply_async(args, kwargs, *more, **self._with_carrier(options))
 
     def apply(self, *args: Any, **options: Any) -> Any:
@@ -203,6 +202,26 @@ def _has_chord(canvas: Any) -> bool:
     return kind == "chord" or _leads_to_chord(canvas.get("options") or {}) or _has_chord(parts)
 
 
+def _fenced_task_of(signature: Mapping[str, Any]) -> _FencedTask | None:
+    # Celery gives every application a twin of each task, with that application's base class.
+    task = getattr(signature, "_type", None) or _fenced_named(signature["task"])
+    return task if isinstance(task, _FencedTask) else None
+
+
+def _has_fenced_task(canvas: Any) -> bool:
+    if not isinstance(canvas, Mapping):
+        return any(_has_fenced_task(part) for part in canvas or ())
+    parts = [(canvas.get("options") or {}).get(name) for name in ("chain", "link", "chord")]
+    if canvas.get("subtask_type"):
+        parts += [canvas["kwargs"].get(name) for name in ("tasks", "header", "body")]
+    return _fenced_task_of(canvas) is not None or _has_fenced_task(parts)
+
+
+def _refuse_fenced_tasks(after_chord: Any) -> None:
+    if _has_fenced_task(after_chord):
+        raise Error("INVALID", _NO_CHORDS)
+
+
 def _with_carriers(canvas: Mapping[str, Any]) -> tuple[dict[str, Any], bool]:
     """Return a copy in which each fenced task that a plain one will send has a carrier, and whether it ends fenced."""
     kind, options = canvas.get("subtask_type"), canvas.get("options") or {}
@@ -212,10 +231,9 @@ def _with_carriers(canvas: Mapping[str, Any]) -> tuple[dict[str, Any], bool]:
     if kind == "group":
         return {**canvas, "kwargs": {**canvas["kwargs"], "tasks": _each_with_carriers(canvas["kwargs"]["tasks"])}}, True
     if kind == "chord":
+        _refuse_fenced_tasks(canvas)
         return dict(canvas), True
-    # Celery gives every application a twin of each task, with that application's base class.
-    task = getattr(canvas, "_type", None) or _fenced_named(canvas["task"])
-    if isinstance(task, _FencedTask):
+    if task := _fenced_task_of(canvas):
         return {**canvas, "options": task._with_carrier(options)}, True
     links = {"link": _each_with_carriers(options["link"])} if options.get("link") else {}
     return {**canvas, "options": {**options, **links}}, False
@@ -225,6 +243,8 @@ def _chain_with_carriers(chain: Sequence[Mapping[str, Any]]) -> tuple[list[Mappi
     """The first fenced task sees to those after it."""
     tasks = list(chain)
     for place, task in enumerate(chain):
+        if _has_chord(task):
+            _refuse_fenced_tasks(chain[place + 1 :])
         tasks[place], is_fenced = _with_carriers(task)
         if is_fenced:
             return tasks, True
@@ -241,6 +261,7 @@ def _pass_over_plain_task(name: str, options: dict[str, Any]) -> None:
     has_token = entered_work() or (isinstance(previous, _FencedTask) and _sealed(previous.request))
     if not has_token or (_HEADER in (options.get("headers") or {}) and _fenced_named(name)):
         return
+    _refuse_fenced_tasks(options.get("chord"))
     if options.get("link"):
         options["link"] = _each_with_carriers(options["link"])
     if options.get("chain"):

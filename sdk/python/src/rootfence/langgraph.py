@@ -15,7 +15,7 @@ from langgraph.types import Command
 
 from ._ambient import current
 from ._errors import Error
-from ._langgraph_tasks import Graph, node_step, running_task
+from ._langgraph_tasks import MODEL_STEP, Graph, node_step, running_task
 from ._threads import in_thread
 from ._work import Work
 
@@ -153,7 +153,7 @@ class _Calls(_Middleware):
                 return _report_stop(request, error)
 
     def _model_step(self) -> Work:
-        return running_task()[1].step(_agent(self._name), "rootfence", "model")
+        return running_task()[1].step(_agent(self._name), *MODEL_STEP)
 
     def _tool_step(self, request: ToolCallRequest) -> Work:
         _, task = running_task()

@@ -1,0 +1,15 @@
+# A retried Python node that had left its subgraph's stream gets only the rest of that stream
+
+Status: fixed.
+
+**Found by** a tester of the adapters. A node with a retry policy read its subgraph's stream, and raised at a bad answer. Nothing had written. In the retry the subgraph did not choose again, and its stream lacked that step's update, so the node ordered its default value with no error. A `break` before the failure does the same. The guide says that a retried node's subgraph begins anew unless it failed after a write or a resumption. The same scene in TypeScript was right.
+
+**Cause.** `_stream` in `_langgraph_tasks.py` closes the slot only after an `Exception` or the stream's end. A reader that leaves raises `GeneratorExit`, so the slot stays `running`, and `must_resume` is true for such a slot whether or not it has acted.
+
+It is new since 0.6.0, whose SDK begins the subgraph anew.
+
+**Fix.** A slot is `paused` while its stream waits for its reader, and a paused slot resumes only if it has acted. Catching `GeneratorExit` would not serve, since Python may close the stream only after the retry has begun.
+
+**Cost.** None.
+
+**Test.** [The case](../../../test/cases/adapters/node-that-leaves-stream-skips-subgraphs-step.py).
