@@ -18,6 +18,7 @@ import { firstIds, hasUpdate, idsOf, idsToRepeat, isEdit, nextStep, positionOf }
 import { editingAs, isEditedAs, type Marks, marking, markOf } from "./langgraph-marks.js";
 import { maxGap, type Slot, Slots, snapshot, textOf } from "./langgraph-slots.js";
 import { Turn } from "./langgraph-turns.js";
+import { Wrappers } from "./langgraph-wrappers.js";
 import { within } from "./within.js";
 
 type Compiled = typeof Pregel.prototype;
@@ -68,6 +69,7 @@ export class Task {
   readonly calls: unknown[] = [];
   /** What its attempts share: its subgraphs' slots, those of the task whose names it has, and LangGraph's count. */
   readonly subgraphs: { slots: Slots; firstSlots: Slots; arrivals: number };
+  readonly wrappers = new Wrappers();
   /** By scope, how many graphs this attempt has started. */
   readonly #counts = new Map<string, number>();
   readonly #steps = new Map<string, Work>();

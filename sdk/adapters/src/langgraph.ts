@@ -77,7 +77,7 @@ export function fencedNode(node: Runnable | ((...args: unknown[]) => unknown)): 
       const names = outsideNames();
       const step = names ? enteredWork().step(...names) : runningTask().newStep(enteredWork());
       step.throwIfEnded();
-      return step.run(() => node(...args));
+      return names ? step.run(() => node(...args)) : runningTask().wrappers.run(step, node, args);
     }
     runningTask().hasSteps = true;
     return node.invoke(args[0], args[1] as RunnableConfig);

@@ -57,6 +57,11 @@ export class Places {
     return next(this.#counts, what);
   }
 
+  /** Numbers its writes after those of an earlier part of the same step. */
+  countWritesAfter(earlier: Places): void {
+    for (const [what, count] of earlier.#counts) if (what.startsWith("key ")) this.#counts.set(what, count);
+  }
+
   /** Returns which carrier of this name is the next. A resumed carrier knows its own, and later ones follow it. */
   ordinal(name: string, resumed?: number): number {
     const what = `name ${name}`;

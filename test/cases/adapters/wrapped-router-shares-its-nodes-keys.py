@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node orders an item, and its conditional edge, which is wrapped too, sends a note. The control leaves the edge bare."""
 
 from rig import main

@@ -10,8 +10,8 @@ import functools
 import itertools
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Generator, Iterator
-from contextlib import aclosing, closing, contextmanager, suppress
+from collections.abc import AsyncIterator, Callable, Generator, Iterator
+from contextlib import AbstractContextManager, aclosing, closing, contextmanager, suppress
 from contextvars import ContextVar
 from typing import Any, Literal
 
@@ -33,6 +33,7 @@ from ._langgraph_history import first_ids, has_update, ids_of, ids_to_repeat, is
 from ._langgraph_marks import mark, mark_of
 from ._langgraph_slots import MAX_GAP, RENAMED, SIBLINGS_PATIENCE, Slot, Slots, snapshot
 from ._langgraph_turns import Turn
+from ._langgraph_wrappers import Wrappers
 from ._places import digest
 from ._threads import in_thread
 from ._work import Work
@@ -73,6 +74,7 @@ class Task:
         """The numbers that LangGraph would give to its graphs."""
         self.call_places = itertools.count()
         """It counts this attempt's calls of the functional API's tasks."""
+        self.wrappers = Wrappers()
         self._counts: dict[tuple[str, ...], Iterator[int]] = {}
         self._steps: dict[tuple[str, ...], Work] = {}
 
@@ -368,12 +370,13 @@ def running_task() -> tuple[Work, Task]:
     raise Error("INVALID", "no graph is under way here; give this to a graph, and invoke that inside a run")
 
 
-def node_step() -> Work:
-    """Return a new step for the task that called this code."""
+def node_step(node: Callable[..., object]) -> AbstractContextManager[object]:
+    """Return a block that runs the node in a new step of the task that called this code."""
     work = entered_work() or current()
     if not _task_of(var_child_runnable_config.get()) and (place := _outside_place()):
-        return work.step(*place)
-    return running_task()[1].new_step(work)
+        return work.step(*place).entered()
+    task = running_task()[1]
+    return task.wrappers.running(task.new_step(work), node)
 
 
 def _outside_place() -> list[str]:

@@ -58,6 +58,11 @@ class Places:
         with self._order.lock:
             return _next(self._counts, what)
 
+    def count_writes_after(self, earlier: "Places") -> None:
+        """Number its writes after those of an earlier part of the same step."""
+        with earlier._order.lock:
+            self._counts.update({what: count for what, count in earlier._counts.items() if what.startswith("key ")})
+
     def ordinal(self, name: str) -> int:
         """Return which carrier of this name is the next."""
         return self.count(f"name {name}")

@@ -4,6 +4,7 @@ import copy
 import functools
 import inspect
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import AbstractContextManager
 from typing import Any, TypeVar, overload
 from weakref import WeakKeyDictionary
 
@@ -57,16 +58,16 @@ def fenced_node(node: Any) -> Any:
 
     if isinstance(node, Runnable):
         return RunnableLambda(call, acall, node.get_name())
-    return _in_step(node, lambda *_: node_step())
+    return _in_step(node, lambda *_: node_step(node))
 
 
-def _in_step(function: Callable[..., Any], step: Callable[..., Work]) -> Callable[..., Any]:
+def _in_step(function: Callable[..., Any], step: Callable[..., AbstractContextManager[object]]) -> Callable[..., Any]:
     def call(*args: Any, **kwargs: Any) -> Any:
-        with step(*args).entered():
+        with step(*args):
             return function(*args, **kwargs)
 
     async def acall(*args: Any, **kwargs: Any) -> Any:
-        with step(*args).entered():
+        with step(*args):
             return await function(*args, **kwargs)
 
     is_async = inspect.iscoroutinefunction(function) or inspect.iscoroutinefunction(type(function).__call__)
@@ -76,14 +77,14 @@ def _in_step(function: Callable[..., Any], step: Callable[..., Work]) -> Callabl
 def _under(agent: str, other: _Middleware) -> _Middleware:
     """Return a copy of the middleware, which other agents may share, whose hooks each run in a step of the agent."""
 
-    def step(hook: str, *args: Any) -> Work:
+    def step(hook: str, *args: Any) -> AbstractContextManager[Work]:
         _, task = running_task()
         call = [args[0].tool_call["id"] or ""] if hook == "wrap_tool_call" else []
         # A hook inside a retrying middleware may record each attempt, so its writes go on counting.
         work = task.step(task.graph.for_tool_calls(_agent(agent)), other.name, hook, *call)
         work.branch.raise_if_ended()
         _hook_steps[work] = task.graph
-        return work
+        return work.entered()
 
     own = copy.copy(other)
     for hook in _HOOKS:
