@@ -3,6 +3,7 @@ package shardarchive
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -11,12 +12,17 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // This file is the leader's side of a recall. Rebinds, and spawns under other roots, make an epoch larger than any
 // entry, so it comes back in pieces. Each waits for the one before it, which leaves room for cuts.
 
-const recallPieceBytes = 512 << 10
+const (
+	recallPieceBytes = 512 << 10
+	// A revoke of a few ended epochs waits up to revokePatience to learn who revoked them first.
+	revokePatience, recallsPerRevoke = 2 * time.Second, 16
+)
 
 // recall calls then once the epoch is back, or that has failed.
 func (a *Archivist) recall(root ident.Root, then func()) {
@@ -104,13 +110,23 @@ func (a *Archivist) RecallFor(request proto.Message, serve func()) bool {
 	for _, root := range roots {
 		a.needed[root]++
 	}
+	served := false
+	serveOnce := func() {
+		if !served {
+			served = true
+			serve()
+		}
+	}
+	if _, isRevoke := request.(*pb.Cut); isRevoke {
+		a.role.After(revokePatience, serveOnce)
+	}
 	recalled := archive.Gather(len(roots), func(error) {
 		for _, root := range roots {
 			if a.needed[root]--; a.needed[root] == 0 {
 				delete(a.needed, root)
 			}
 		}
-		serve()
+		serveOnce()
 	})
 	for _, root := range roots {
 		a.recall(root, func() { recalled(nil) })
@@ -123,6 +139,8 @@ func (a *Archivist) rootsNeededBy(request proto.Message) (roots []ident.Root) {
 	case *pb.Authorize:
 		// An epoch's issuer may use it without the first epoch, which only CheckHere asks for.
 		return []ident.Root{ident.NewRoot(r.Root, r.AfterEpoch), ident.NewRoot(r.Root, r.AfterEpoch+1)}
+	case *pb.Cut:
+		return a.withUnknownRevoker(r.Roots)
 	case *pb.Enroll:
 		return []ident.Root{ident.Root(r.Root)}
 	case *pb.StopCarrier:
@@ -147,4 +165,21 @@ func (a *Archivist) rootsNeededBy(request proto.Message) (roots []ident.Root) {
 		}
 	}
 	return slices.Compact(roots)
+}
+
+// withUnknownRevoker returns the restored epochs whose tombstones, being from before version 7, do not say whether a
+// key had revoked them. It returns none if the revoke has other work to do, which must not wait for the archive.
+func (a *Archivist) withUnknownRevoker(keys [][]byte) (roots []ident.Root) {
+	if len(keys) > recallsPerRevoke || a.leader.Version() < topology.SeventhVersion {
+		return nil
+	}
+	for _, key := range keys {
+		switch record := a.mover.shard.Record(ident.Root(key)); {
+		case !record.GetFinal():
+			return nil
+		case record.IsTombstone() && record.Loss != nil && !record.Unattended && !record.RevokeLogged:
+			roots = append(roots, ident.Root(key))
+		}
+	}
+	return roots
 }

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A key's revoke is pending when the cluster is lost. Release 0.6.0 restores the cluster, the root leaves for the
 archive, and the cluster is upgraded. The root is revoked again for another reason, and must stay in the first incident
 alone. With --control this release makes the restore."""
