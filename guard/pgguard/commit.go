@@ -57,7 +57,7 @@ const committers = `(SELECT pid, blocked, query_start, NOT blocked AND state = '
 
 const beginAsLogin = `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL ROLE NONE;`
 
-const findWorkingCommit = beginAsLogin + `SELECT FROM ` + committers + ` WHERE working; COMMIT`
+const findRunningCommit = beginAsLogin + `SELECT FROM ` + committers + ` WHERE working OR blocked; COMMIT`
 
 // cancelBlockedCommit follows a voidUnlessFound that timed out. Its further arguments are finishTimeout in seconds,
 // and the first key of the attempt's progress. A commit that waits for a standby is left alone.
@@ -90,7 +90,7 @@ func (db *DB) commit(ctx context.Context, conn *pgconn.PgConn, attempt guard.Att
 }
 
 // whileCommitting returns the context for a COMMIT. It lasts for finishTimeout, and for as long again whenever the
-// caller still waits and the server is seen to work. Silence alone may be a lost reply.
+// caller still waits and the server is seen to work, or to wait for a lock. Silence alone may be a lost reply.
 func (db *DB) whileCommitting(caller context.Context, attempt string) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(caller))
 	go pause.Every(ctx, finishTimeout, func() {
@@ -105,7 +105,7 @@ func (db *DB) isCommitting(ctx context.Context, attempt string) (found bool) {
 	ctx, cancel := context.WithTimeout(ctx, markTimeout)
 	defer cancel()
 	err := db.reserved.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		results, err := conn.Conn().PgConn().Exec(ctx, fmt.Sprintf(findWorkingCommit, lockOf(attempt))).ReadAll()
+		results, err := conn.Conn().PgConn().Exec(ctx, fmt.Sprintf(findRunningCommit, lockOf(attempt))).ReadAll()
 		found = slices.ContainsFunc(results, func(r *pgconn.Result) bool { return r.CommandTag.RowsAffected() > 0 })
 		return err
 	})
