@@ -220,6 +220,8 @@ func (j *job) settled(receipt *apiv1.Receipt, err error, b *burst) {
 	j.finish(receipt, false, nil, b)
 }
 
+var errKindNotSent = errors.New("the request was not sent")
+
 // failure returns the caller's error, if the receipt is not its answer.
 func (j *job) failure(receipt *apiv1.Receipt, err error) error {
 	outcome, actErr, id := j.verdict.Outcome, j.actErr, j.act.ID
@@ -235,6 +237,8 @@ func (j *job) failure(receipt *apiv1.Receipt, err error) error {
 			"it has no effects, so try again with a new key", actErr), actErr}
 	case !isFailed(receipt):
 		return nil
+	case outcome == ident.Failed && actErr == nil:
+		return failed(reason.Unavailable, "the upstream did not do the effect", errKindNotSent)
 	case outcome != ident.Committed:
 		return failed(reason.Unavailable, "the upstream did not do the effect", cmp.Or(actErr, ErrVoided))
 	}

@@ -8,7 +8,7 @@ Found by a tester of the connectors. An activity with one attempt was in a voida
 
 **Fix.** In Go, `guard.ErrVoided` is waited out too, and the next run learns whether a suspension or a revoke was behind it.
 
-**Cost.** Other voids, such as that of a silent holder, spend no attempt either.
+**Cost.** Other voids spent no attempt either, until [that of a silent holder](blocking-activity-ignores-its-attempts.md) was told apart.
 
 **Test.** test/cases/connectors/suspension-spends-activitys-attempt.py.
 

@@ -28,6 +28,8 @@ const maxLeftovers = 1 << 16;
 // This keeps a holder's silence under the second after which the sink may call a resolver.
 const pulseIntervalMs = 300;
 const withdrawnPatienceMs = 2000;
+// The sink has a live root's attempt resolved after 10 s of silence, which may begin before the last tick.
+const silenceMs = 9000;
 
 /** Thrown by an act: the effect did not happen and cannot any more. A timeout or a 5xx status is no such case. */
 export class NotDone extends Error {
@@ -36,7 +38,7 @@ export class NotDone extends Error {
 
 /**
  * The UNAVAILABLE of a voidable attempt that was not done, and whose permit the sink had withdrawn by then, as for
- * a suspension or a revoke. The effect itself is not known to be at fault.
+ * a suspension or a revoke. The effect itself is not known to be at fault, and its holder had not fallen silent.
  */
 export class Voided extends RootfenceError {}
 
@@ -229,7 +231,7 @@ export class Guard {
     } catch (error) {
       thrown = { error };
     }
-    stopPulse();
+    const { fellSilent } = stopPulse();
     const staysOpen = `the upstream gave no certain answer, so attempt ${attempt.id} stays open`;
     if (result !== undefined && !isResult(result)) {
       // A stream may send at any time, so the sink is not told that the holder has stopped.
@@ -245,7 +247,9 @@ export class Guard {
     let verdict = classify({ ...seen, read }, declarations);
     const kept = verdict.sameKey === "first_answer" ? result : { externalRef: result?.externalRef };
     const request = settlement(permit, verdict.outcome, kept, verdict.reliesOn || verdict.wouldEnd);
-    const isVoided = voidable && thrown && verdict.outcome === "failed" && (await this.#isWithdrawn(permit));
+    // An act that has blocked this process has caused its own void.
+    const mayBeVoided = voidable && thrown && verdict.outcome === "failed" && !fellSilent;
+    const isVoided = mayBeVoided && (await this.#isWithdrawn(permit));
     const settled = this.#settle(request, `attempt ${attempt.id}`);
     if (verdict.holds && thrown) {
       await settled.catch(() => {});
@@ -291,16 +295,25 @@ export class Guard {
   }
 
   /** Checks a slow act's permit again and again, which tells the sink that its holder is alive. */
-  #pulse(permit: string): () => void {
-    let checking = false;
+  #pulse(permit: string): () => { fellSilent: boolean } {
+    let [checking, fellSilent, lastTick] = [false, false, performance.now()];
+    const tick = () => {
+      fellSilent ||= performance.now() - lastTick >= silenceMs;
+      lastTick = performance.now();
+    };
     const timer = setInterval(async () => {
+      tick();
       if (checking) return;
       checking = true;
       // The act has begun, so no answer can change anything.
       await this.#sink("CheckPermit", { permit }).catch(() => {});
       checking = false;
     }, pulseIntervalMs);
-    return () => clearInterval(timer);
+    return () => {
+      clearInterval(timer);
+      tick();
+      return { fellSilent };
+    };
   }
 
   /** The settlement outlives its caller: this process may be the only one that knows the outcome. */
