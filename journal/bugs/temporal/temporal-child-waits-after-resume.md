@@ -41,4 +41,4 @@ test/cases/mcp-temporal/temporal-child-waits-without-activity-worker.py tests th
 ## What stays open
 
 Such a pause still runs to its end if a service was suspended, or if no sweeper saw both the suspension and the resume. For a service, the sweeper would have to describe every run of the namespace, and revokes would wait behind that.
-test/cases/mcp-temporal/temporal-local-activity-waits-after-services-resume.py shows it.
+test/cases/mcp-temporal/temporal-local-activity-waits-after-services-resume.py shows it. It reads from the history whether the pause timed out, so it needs no clock.

@@ -1,7 +1,8 @@
 # mark: open
 """A local activity that met a service's suspension runs soon after the resume, however long that took.
 
-The worker runs no other activities, and the resume comes as the seventh pause begins, which is of 64 s.
+The worker runs no other activities, and the resume comes as the first long pause begins. Such a pause is an activity, whose
+timeout grows to 9 minutes. The resume must end it, so the history must not show that it timed out.
 With --control the worker runs activities too.
 """
 
@@ -37,16 +38,13 @@ def body(rig):
     rig.signal("parent", "go")
 
     def pauses():
-        kinds = {
-            "timerStartedEventAttributes": "startToFireTimeout",
-            "activityTaskScheduledEventAttributes": "scheduleToCloseTimeout",
-        }
-        return [e[kind][length] for e in rig.history("parent") for kind, length in kinds.items() if kind in e]
+        kinds = [event["eventType"] for event in rig.history("parent")]
+        return [kind.removeprefix("EVENT_TYPE_ACTIVITY_TASK_") for kind in kinds if "ACTIVITY_TASK" in kind]
 
-    wait_for(lambda: len(pauses()) >= 7, 180, "the local activity does not wait")
+    wait_for(pauses, 180, "the local activity does not wait")
     rig.cli("resume", "--service", "tickets")
-    status = rig.ended("parent", 15)
-    return status != "COMPLETED", f"15 s after the resume the parent is {status}, and its pauses were {pauses()}"
+    status, last = rig.ended("parent", 180), pauses()[-1]
+    return (status, last) != ("COMPLETED", "COMPLETED"), f"the parent is {status}, and its last pause is {last}"
 
 
 main(body)
