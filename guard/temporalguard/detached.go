@@ -13,6 +13,7 @@ func (c *workflowCalls) startOverdue(ctx workflow.Context) {
 	if len(c.overdue) == 0 || !c.has(ctx, "rootfence-starts-detached", "0.7.0") {
 		return
 	}
+	c.phase = closing
 	// Another child's spawn may be refused meanwhile.
 	held := func() int { return slices.IndexFunc(c.overdue, func(child *childTap) bool { return !child.released }) }
 	for workflow.Await(ctx, func() bool { return len(c.overdue) == 0 || held() >= 0 }) == nil && held() >= 0 {

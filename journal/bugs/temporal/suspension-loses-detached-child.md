@@ -8,7 +8,7 @@ Found by a tester of the connectors. The parent started a child with `ABANDON`, 
 
 **Fix.** Before it closes, the run starts such children without a carrier. They get one after the resume, and their activities wait until then. To keep the parent open until the resume would have lost every signal that it got meanwhile.
 
-**Cost.** The run closes one workflow task later, as it would if its code waited for the start, and a signal in that moment goes unread. Such a child [cannot outlive its parent's carrier](child-of-full-root-is-lost-despite-rebind.md).
+**Cost.** The run closes one workflow task later, as it would if its code waited for the start, and [a signal in that moment](detached-childs-start-loses-signal.md) goes unread unless the run continues as new. Such a child [cannot outlive its parent's carrier](child-of-full-root-is-lost-despite-rebind.md).
 
 **Test.** test/cases/connectors/suspension-loses-detached-child.py, and go-workflow-loses-live-work.py and typescript-workflow-loses-live-work.py beside it.
 

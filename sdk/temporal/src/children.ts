@@ -91,6 +91,11 @@ export class ChildRelay {
     return this.#overdue.size > 0;
   }
 
+  /** Whether the run's close is decided, and has had to wait for overdue children. */
+  get closesLate(): boolean {
+    return this.#startsOverdue;
+  }
+
   get knowsOfRevoke(): boolean {
     return this.#swept || this.#metRevoked;
   }

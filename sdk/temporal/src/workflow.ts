@@ -9,6 +9,7 @@ import {
   workflowInfo,
 } from "@temporalio/workflow";
 import { ChildRelay, spawnChild } from "./children.js";
+import { Closing, withHandedSignals } from "./closing.js";
 import { Endings } from "./endings.js";
 import {
   isRevokedType,
@@ -38,6 +39,7 @@ export function interceptors(): WorkflowInterceptors {
   const activities = new ActivityRelay(known, watches);
   const children = new ChildRelay();
   const endings = new Endings(children, ownLineage);
+  const closing = new Closing();
 
   function ownLineage(): Lineage | undefined {
     const given = readLineage(startHeaders);
@@ -110,7 +112,8 @@ export function interceptors(): WorkflowInterceptors {
           startHeaders = activation.jobs?.[0]?.initializeWorkflow?.headers ?? startHeaders;
           for (const job of activation.jobs ?? []) children.note(job);
           activation.jobs = activation.jobs
-            ?.filter((job) => activities.admits(job))
+            ?.filter((job) => activities.admits(job) && (!children.closesLate || closing.admits(job)))
+            .flatMap(withHandedSignals)
             .flatMap((job) => endings.translate(job));
           next(input);
         },
@@ -119,7 +122,8 @@ export function interceptors(): WorkflowInterceptors {
           const first = activities.released();
           const passed = commands.flatMap((command) => activities.pass(command)).flatMap((one) => children.pass(one));
           const all = [...first, ...children.released(), ...passed].flatMap((one) => endings.pass(one));
-          return { commands: [...all, ...endings.released()] };
+          const last = [...closing.released(), ...all, ...endings.released()];
+          return { commands: last.map((one) => closing.handSignalsOn(one)) };
         },
       },
     ],
