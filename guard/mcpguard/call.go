@@ -190,6 +190,7 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 		talk.attempt = attempt.ID
 		sent := talk.attach(q.forServer(attempt.ID), attempt.Fenced)
 		sent.HoldsRevoke = holdsRevoke(effect, attempt)
+		sent.IsDeclaredRead = effect.Read && attempt.Declarations.GetReadsHaveNoEffects()
 		if q.method == callTool {
 			defer g.starts.begin(q)()
 		}

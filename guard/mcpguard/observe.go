@@ -20,6 +20,7 @@ const (
 	serverErrorNote = "the server reported an error, before or after the tool ran"
 	askedNote       = "the tool asked for input, and may have acted first"
 	malformedNote   = "the server answered with a result that is no object"
+	redirectNote    = "the server answered with a redirect, and no result"
 )
 
 // These are the errors by which MCP says no to a request, as HTTP does with a 4xx. Any other proves nothing:
@@ -51,6 +52,9 @@ func observe(method string, reply toolserver.Reply) guard.Result {
 	switch {
 	case reply.SessionLost:
 		return guard.Result{Kind: guard.SendAgain}
+	case reply.Status >= http.StatusMultipleChoices && byStatus.Kind == guard.Done:
+		// An HTTP API may redirect to what it has made. In MCP only a result says that the work is done.
+		return guard.Result{Kind: guard.FinalFailure, Status: reply.Status, ExternalRef: redirectNote}
 	case reply.Status >= http.StatusMultipleChoices && !byCode:
 		return byStatus
 	case code == mcpwire.CodeInternalError:

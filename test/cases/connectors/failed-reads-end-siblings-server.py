@@ -1,4 +1,4 @@
-# mark: open
+# mark: by-hand
 """Each of a root's 8,800 carriers makes a declared read that fails at a stdio server. A sibling must keep its process."""
 
 import pathlib

@@ -1,4 +1,4 @@
-# mark: open
+# mark: by-hand
 """Each of a root's 8,800 carriers makes a declared read that fails at a shared stdio process. Its next calls must run."""
 
 import pathlib

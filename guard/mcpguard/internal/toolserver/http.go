@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
 	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/mcpwire"
@@ -79,9 +80,9 @@ func isStream(response *http.Response) bool {
 	return mediaType == mcpwire.EventStream
 }
 
-// answers reports whether a message is the response to a request. Over HTTP an error need not have an id.
-func answers(message, request mcpwire.Object) bool {
-	errorWithoutID := !message.Has("id") && message.Has("error")
+// answers reports whether a message is the response to a request. Unless needsID is set, an error may lack the id.
+func answers(message, request mcpwire.Object, needsID bool) bool {
+	errorWithoutID := !needsID && !message.Has("id") && message.Has("error")
 	return message.IsResponse() && (errorWithoutID || bytes.Equal(message["id"], request["id"]))
 }
 
@@ -106,10 +107,14 @@ func (e *endpoint) exchange(
 		Status: response.StatusCode, Header: response.Header, session: response.Header.Get(mcpwire.SessionHeader),
 	}
 	reply.location = e.locationOf(response)
+	// A stream that the server has begun shows that it has read the request, so an error with no id there may be about
+	// another message. It must not end a permit.
+	needsID := header.Get(gate.AttemptHeader) != "" && isStream(response) &&
+		response.StatusCode < http.StatusMultipleChoices
 	handle := func(text mcpwire.Text) (more bool) {
 		withheld := text.Mask(e.upstream.Credential)
 		text = text.Mended()
-		if message := text.Message(); answers(message, request) {
+		if message := text.Message(); answers(message, request, needsID) {
 			reply.Response, reply.Text, reply.Withheld = message, text, withheld
 		} else if message := ownMessage(text); message != nil && withheld == nil {
 			related(message)

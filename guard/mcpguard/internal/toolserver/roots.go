@@ -33,10 +33,6 @@ type rootProcess struct {
 	ownTools atomic.Bool
 	// lastingSpares has, for each failedReads, a channel that ends their spare when it is closed.
 	lastingSpares sync.Map
-	// lastingCount is how many of those spares are open.
-	lastingCount atomic.Int32
-	// spent means that it is to end once nothing is under way in it. No fence waits for that, so it still takes calls.
-	spent atomic.Bool
 
 	// The table's lock guards the rest.
 	users    int
@@ -57,6 +53,11 @@ type rootProcess struct {
 	tokens map[ident.Carrier]string
 	// callers has the tokens of the carriers that may have left work in it, until watchStops knows how they ended.
 	callers map[ident.Carrier]string
+	// stopped has those that an operator has stopped. With any, the process is spent: it is to end once nothing is
+	// under way in it. No fence waits for that, so it still takes calls.
+	stopped map[ident.Carrier]bool
+	// unfinished has the carrier of each call that the server may still be at, and whose permit is open.
+	unfinished map[*spare]ident.Carrier
 	// effects counts each carrier's calls under way that hold a revoke, and holds has its permit for helpers.
 	effects map[ident.Carrier]int
 	holds   map[ident.Carrier]*hold
@@ -71,6 +72,7 @@ func newRootProcess(serverLife context.Context, root ident.Root) *rootProcess {
 		root: root, ready: make(chan struct{}), gone: make(chan struct{}),
 		tokens: map[ident.Carrier]string{}, callers: map[ident.Carrier]string{}, tasks: map[string]bool{},
 		effects: map[ident.Carrier]int{}, holds: map[ident.Carrier]*hold{}, rounds: map[ident.Carrier]int{},
+		stopped: map[ident.Carrier]bool{}, unfinished: map[*spare]ident.Carrier{},
 	}
 	p.life, p.end = context.WithCancel(serverLife)
 	return p
@@ -106,6 +108,8 @@ type rootProcesses struct {
 	sharersTokens recent.Map[string]
 	// spares has each *spare by the attempt of its call, until it is released.
 	spares sync.Map
+	// lasting counts the spares that outlast failed reads.
+	lasting lastingSpares
 }
 
 // call starts the root's process if it has none. An agent whose state went with an earlier one is told so first.

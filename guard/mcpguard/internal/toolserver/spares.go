@@ -123,6 +123,9 @@ func (t *rootProcesses) spareBefore(p *rootProcess, client Client, request Reque
 	if !request.HoldsRevoke || t.server.noHelpers {
 		return nil, nil
 	}
+	if request.IsDeclaredRead && !t.lasting.hasRoom(client.Carrier) {
+		return nil, noSpareError{errTooManyFailedReads}
+	}
 	s := &spare{
 		attempt: request.Attempt, endedAsRead: request.EndedAsRead, staysOpen: make(chan afterlife, 1),
 		released: make(chan struct{}), ended: make(chan struct{}),
@@ -134,6 +137,8 @@ func (t *rootProcesses) spareBefore(p *rootProcess, client Client, request Reque
 		refusal = t.server.sink.Hold(p.life, client.Token, BesideACall, func(held Held) HoldEnd {
 			t.spares.Store(s.attempt, s)
 			defer t.spares.Delete(s.attempt)
+			t.beginCall(p, s, client.Carrier)
+			defer t.endCall(p, s)
 			close(opened)
 			return t.outlastCall(p, client, s, held)
 		})
@@ -187,12 +192,16 @@ func (t *rootProcesses) outlastCall(p *rootProcess, client Client, s *spare, hel
 		case <-p.life.Done():
 			return t.handOver(p, client, fence, false)
 		case why = <-s.staysOpen:
+			if why == asTask {
+				t.endCall(p, s)
+			}
 		case find := <-listed:
 			call, own := find(s.attempt).State, find(held.Attempt)
 			if call == PermitEnded {
 				if own.State == PermitEnded || why == asTask || !s.endedAsRead(p.life) {
 					return t.handOver(p, client, fence, false)
 				} else if why != underWay {
+					t.endCall(p, s)
 					return t.outlastRead(p, client, held, failedReads{client.Carrier, own.Root, why})
 				}
 			}
@@ -213,10 +222,6 @@ func (t *rootProcesses) outlastCall(p *rootProcess, client Client, s *spare, hel
 	}
 }
 
-// maxLastingSpares is half of the permits that a root may have open at one partition of a sink.
-// Only the end of a process lets these spares end before a fence, so a root's process with more of them is spent.
-const maxLastingSpares = 4096
-
 // failedReads names those for which one spare is enough.
 type failedReads struct {
 	carrier ident.Carrier
@@ -232,10 +237,8 @@ func (t *rootProcesses) outlastRead(p *rootProcess, client Client, held Held, re
 		close(older.(chan struct{}))
 	}
 	defer p.lastingSpares.CompareAndDelete(reads, replaced)
-	if p.lastingCount.Add(1) > maxLastingSpares && !p.shared {
-		p.spent.Store(true)
-	}
-	defer p.lastingCount.Add(-1)
+	t.lasting.add(client.Carrier, 1)
+	defer t.lasting.add(client.Carrier, -1)
 	hasHelpers := func() bool { return p.life.Err() == nil && p.link.process.command.HasHelpers() }
 	awaited, sealed := held.Fence(), held.FencedOrSealed
 	for awaited.Err() == nil && p.life.Err() == nil {

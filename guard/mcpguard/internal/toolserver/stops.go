@@ -31,9 +31,7 @@ func (t *rootProcesses) watchStops(p *rootProcess) {
 		t.mu.Unlock()
 		checked := 0
 		for carrier, token := range callers {
-			if t.isStopped(p, carrier, token) {
-				p.spent.Store(true)
-			}
+			t.checkCaller(p, carrier, token)
 			if checked++; checked%stopChecks == 0 && !pause.For(p.life, rootCheckInterval) {
 				return
 			}
@@ -41,27 +39,49 @@ func (t *rootProcesses) watchStops(p *rootProcess) {
 	}
 }
 
-// isStopped forgets a caller that has ended, and the rounds that it can no longer send.
-func (t *rootProcesses) isStopped(p *rootProcess, carrier ident.Carrier, token string) bool {
+// checkCaller notes a caller's stop. It forgets a caller that has ended, and the rounds that it can no longer send.
+func (t *rootProcesses) checkCaller(p *rootProcess, carrier ident.Carrier, token string) {
 	if !t.server.sink.IsRevoked(p.life, token) {
-		return false
+		return
 	}
 	stopped, err := t.server.sink.IsStopped(p.life, token)
-	if err == nil {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		delete(p.callers, carrier)
-		delete(p.rounds, carrier)
+	if err != nil {
+		return
 	}
-	return stopped
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(p.callers, carrier)
+	delete(p.rounds, carrier)
+	if stopped {
+		p.stopped[carrier] = true
+	}
 }
 
 // endIfSpent begins the end of a spent process, at a moment when that cuts off nobody's work.
 // It needs the table's lock.
 func (t *rootProcesses) endIfSpent(p *rootProcess) {
-	if p != nil && p.spent.Load() && p.users+p.looks+len(p.tasks)+len(p.holds) == 0 && !t.awaitsRound(p) {
-		p.ending = true
+	if p == nil || len(p.stopped) == 0 || p.users+p.looks+len(p.tasks)+len(p.holds) > 0 || t.awaitsRound(p) {
+		return
 	}
+	for _, carrier := range p.unfinished {
+		if !p.stopped[carrier] {
+			return
+		}
+	}
+	p.ending = true
+}
+
+// beginCall keeps a spent process until endCall, also if the call times out or gets an error that lets it work on.
+func (t *rootProcesses) beginCall(p *rootProcess, s *spare, carrier ident.Carrier) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p.unfinished[s] = carrier
+}
+
+func (t *rootProcesses) endCall(p *rootProcess, s *spare) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(p.unfinished, s)
 }
 
 // beginLook keeps a spent process from the end of a call or a task until the helpers that it has left have a hold.
