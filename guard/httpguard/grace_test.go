@@ -2,12 +2,16 @@ package httpguard
 
 import (
 	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 func TestAnUnwantedReadIsCutOffEarlyOnlyIfThatEndsItsPermit(t *testing.T) {
@@ -37,5 +41,26 @@ func TestAnUnwantedReadIsCutOffEarlyOnlyIfThatEndsItsPermit(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestOnlyASubscriptionIsCutOffBeforeItsBodyOnceItsAgentHasGone(t *testing.T) {
+	for kind, want := range map[string]time.Duration{"text/event-stream": readGrace, "text/csv": DefaultTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			proxy, _ := proxyWith(t, "Accept: text/plain")
+			agent, leave := context.WithCancel(t.Context())
+			leave()
+			x := &exchange{handler: &handler{Proxy: proxy, rules: must.Get(proxy.live.current())}, call: &call{}}
+			x.relay.r = httptest.NewRequestWithContext(agent, http.MethodGet, "/", nil)
+			x.relay.r.ProtoMinor = 0 // Nothing is relayed to such a client.
+			body, upstream := io.Pipe()
+			began := time.Now()
+			x.limit = newTimeLimit(DefaultTimeout, readGrace, 0, func() { upstream.CloseWithError(errTimeout) })
+			header := http.Header{"Content-Type": {kind}}
+			_ = x.receive(&http.Response{StatusCode: http.StatusOK, Header: header, ContentLength: -1, Body: body})
+			if lasted := time.Since(began); lasted != want {
+				t.Errorf("a silent answer of %s lasted %v, want %v", kind, lasted, want)
+			}
+		})
 	}
 }

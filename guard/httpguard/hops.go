@@ -52,7 +52,7 @@ func (x *exchange) do(effect guard.Effect) (*apiv1.CommitResponse, error) {
 	x.hop = hop{x.relay.r.URL, x.call.target}
 	for redirects := 0; ; redirects++ {
 		x.attempt, x.movedTo = "", ""
-		done, err := x.effects.Do(x.relay.r.Context(), effect, x.act)
+		done, err := x.doHop(effect)
 		switch {
 		case redirects > 0 && x.attempt == "" && errors.Is(err, reason.Forbidden):
 			return nil, refuseHop(err)
@@ -109,9 +109,8 @@ func (x *exchange) hopTo(location string) (next hop, err error) {
 // A request without a key has no retry to confuse, so its client follows by itself.
 func (x *exchange) locationToFollow(response *http.Response) string {
 	status, location := response.StatusCode, response.Header.Get("Location")
-	namesJob := x.jobs != nil && !strings.EqualFold(x.jobs.Url, "Location") && response.Header.Get(x.jobs.Url) != ""
 	if status != http.StatusTemporaryRedirect && status != http.StatusPermanentRedirect ||
-		x.call.keyless || location == "" || namesJob {
+		x.call.keyless || location == "" || x.namesJob(response) {
 		return ""
 	}
 	path, _, _ := strings.Cut(x.bases.pathAtProxy(location, x.hop.target), "#")
@@ -119,6 +118,10 @@ func (x *exchange) locationToFollow(response *http.Response) string {
 		return ""
 	}
 	return path
+}
+
+func (x *exchange) namesJob(response *http.Response) bool {
+	return x.jobs != nil && !strings.EqualFold(x.jobs.Url, "Location") && response.Header.Get(x.jobs.Url) != ""
 }
 
 // endHop reads a redirect to its end, since only that settles its permit.

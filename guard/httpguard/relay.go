@@ -36,6 +36,10 @@ type relay struct {
 	begun bool
 }
 
+func (a *answer) isEventStream() bool {
+	return strings.HasPrefix(a.header.Get("Content-Type"), "text/event-stream")
+}
+
 // start relays the answer if it is a stream of events, or else once it proves slow. Its head must not change any more.
 func (y *relay) start(a *answer, attempt string) {
 	// A client of HTTP/1.0 could not tell an answer that breaks off from a whole one.
@@ -43,7 +47,7 @@ func (y *relay) start(a *answer, attempt string) {
 		return
 	}
 	delay := relayAfter
-	if strings.HasPrefix(a.header.Get("Content-Type"), "text/event-stream") {
+	if a.isEventStream() {
 		delay = 0
 	}
 	y.grown, y.stopping, y.stopped = make(chan struct{}, 1), make(chan struct{}), make(chan struct{})

@@ -72,7 +72,7 @@ func (c *Credential) hide(text string, doubt error) {
 		default:
 			fmt.Fprintf(&expression, `(?:\x{%x}`, r)
 		}
-		fmt.Fprintf(&expression, `|[\\%%&][[:alnum:]\\%%&#;\x{%x}]{1,%d}?)`, r, maxEscape-1)
+		fmt.Fprintf(&expression, `|\\?%s|[\\%%&][[:alnum:]\\%%&#;\x{%x}]{1,%d}?)`, oddEscape, r, maxEscape-1)
 		longest += maxEscape + 3
 	}
 	if doubt != nil || len(inner) < minSecret {
@@ -186,6 +186,8 @@ func (c *Credential) endOfSafe(text []byte) int {
 			end--
 		} else if line := endOfWrappedLine(text[:end]); line < end {
 			end = line
+		} else if escape := startOfFinalEscape(text[:end]); escape < end {
+			end = escape
 		} else {
 			break
 		}

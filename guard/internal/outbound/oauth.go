@@ -27,7 +27,8 @@ const (
 	// renewalPatience is how long requests wait for a token to replace one that got a 401. Any agent may be
 	// able to provoke that, and the token may still be good for the others.
 	renewalPatience = 250 * time.Millisecond
-	// tellingPatience takes its place once the endpoint has answered, while the other proxies hear of the token.
+	// tellingPatience is how long a request that has met the 401 itself waits on, once the endpoint has answered,
+	// while the other proxies hear of the token.
 	tellingPatience = tellTimeout + 2*newsWait + renewalPatience
 	// assumedLife is for a token that comes with no expiry.
 	assumedLife = time.Hour
@@ -53,8 +54,8 @@ type grant struct {
 	expiries []time.Time
 	// fetching is closed when the try that is under way ends. It is nil if there is none.
 	fetching chan struct{}
-	// brief is closed then too, or when the patience of requests ends.
-	brief chan struct{}
+	// brief is closed then too, or after renewalPatience. So is telling, unless the endpoint has answered by then.
+	brief, telling <-chan struct{}
 	// untold is a token of which no peer has heard. The next try takes it, or unused ones would pile up.
 	untold *oauth2.Token
 }
@@ -78,7 +79,38 @@ func (k *Keeper) grantFor(f file) *grant {
 }
 
 // renew is renewGrant for the present file.
-func (k *Keeper) renew() <-chan struct{} { return k.renewGrant(k.grant, k.current) }
+// A token that got a 401 may still be good, so a request waits only briefly for the next. See IsBeingReplaced.
+func (k *Keeper) renew() <-chan struct{} {
+	done := k.renewGrant(k.grant, k.current)
+	if done != nil && k.grant.token != "" {
+		return k.grant.brief
+	}
+	return done
+}
+
+// IsBeingReplaced reports that the token has got a 401, and that the next is in use or about to be. If a request is
+// then sent with it and gets a 401 too, it should be sent again after AwaitReplacement.
+func (s *Secrets) IsBeingReplaced() bool {
+	if s.rejected == nil || !s.rejected.Load() {
+		return false
+	}
+	s.keeper.mu.Lock()
+	defer s.keeper.mu.Unlock()
+	g := s.keeper.grant
+	select {
+	case <-g.telling:
+		return g.token != "" && g.token != s.token
+	default:
+		return g.telling != nil
+	}
+}
+
+// AwaitReplacement returns when a token that the endpoint has given may be sent, or after tellingPatience.
+func (k *Keeper) AwaitReplacement() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.await(k.grant.telling)
+}
 
 // renewGrant begins to fetch a token with the secrets if one is due.
 // It returns what to wait for, unless the present one will do meanwhile.
@@ -95,20 +127,25 @@ func (k *Keeper) renewGrant(g *grant, s *Secrets) <-chan struct{} {
 	hasRoom := len(g.expiries) < maxOwnTokens && len(k.live) < maxLiveTokens
 	usable := g.token != "" && (!g.rejected.Load() || !hasRoom)
 	if g.fetching == nil && (!usable || now.After(g.renewAt)) && now.Sub(g.tried) >= fetchEvery {
-		g.fetching, g.brief = make(chan struct{}), make(chan struct{})
-		go k.fetch(g, s, g.brief, g.untold)
+		brief, end := context.WithTimeout(context.Background(), renewalPatience)
+		telling, untold := make(chan struct{}), g.untold
+		g.fetching, g.brief, g.telling = make(chan struct{}), brief.Done(), telling
+		go func() {
+			defer end()
+			k.fetch(g, s, telling, untold)
+		}()
 	}
 	switch {
 	case usable || g.fetching == nil:
 		return nil
 	case g.token != "":
-		return g.brief
+		return g.telling
 	}
 	return g.fetching
 }
 
-func (k *Keeper) fetch(g *grant, s *Secrets, brief chan struct{}, token *oauth2.Token) {
-	release := sync.OnceFunc(func() { close(brief) })
+func (k *Keeper) fetch(g *grant, s *Secrets, telling chan struct{}, token *oauth2.Token) {
+	release := sync.OnceFunc(func() { close(telling) })
 	defer release()
 	patience := time.AfterFunc(renewalPatience, release)
 	defer patience.Stop()
@@ -116,8 +153,8 @@ func (k *Keeper) fetch(g *grant, s *Secrets, brief chan struct{}, token *oauth2.
 	var err error
 	if !token.Valid() {
 		token, err = s.fetchToken()
-		patience.Reset(tellingPatience)
 	}
+	patience.Reset(tellingPatience)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	defer func() {

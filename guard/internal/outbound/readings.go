@@ -2,29 +2,26 @@ package outbound
 
 import (
 	"bytes"
-	"encoding/hex"
 	"html"
 	"iter"
+	"regexp"
+	"strconv"
 	"strings"
+	"unicode"
 )
 
 // maxLayers bounds how often a text is unescaped.
 const maxLayers = 4
 
-// readingsOf yields a text, what it is without each layer of escapes and line breaks, and what each of its words of
-// at least the shortest length means as base64. It serves a search for a secret whose own spellings are not known.
+// readingsOf yields a text, what it is without each layer of escapes and line breaks, and the same of what each of its
+// words of at least the shortest length means as base64.
+// It serves a search for a secret whose own spellings are not known.
 // A reading is good only until the next.
 func readingsOf(text []byte, shortest int) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for layer := 0; ; layer++ {
-			if !yield(text) {
-				return
-			}
-			plainer := withoutLayer(text)
-			if len(plainer) == len(text) || layer == maxLayers {
-				break
-			}
-			text = plainer
+		text, more := yieldLayers(text, yield)
+		if !more {
+			return
 		}
 		const group = 4
 		var decoded []byte
@@ -34,13 +31,43 @@ func readingsOf(text []byte, shortest int) iter.Seq[[]byte] {
 			}
 			// The encoding may begin anywhere in the word.
 			for from := start; from < start+group && end-from >= shortest; from++ {
-				if decoded = appendDecoded(decoded[:0], text[from:end]); !yield(decoded) {
+				if decoded = appendDecoded(decoded[:0], text[from:end]); hasText(decoded, shortest) {
+					_, more = yieldLayers(decoded, yield)
+				} else {
+					more = yield(decoded)
+				}
+				if !more {
 					return
 				}
 			}
 			start = end + 1
 		}
 	}
+}
+
+// yieldLayers yields a text and what it is without each layer. It returns the last, and whether more are wanted.
+func yieldLayers(text []byte, yield func([]byte) bool) (plainest []byte, more bool) {
+	for layer := 0; yield(text); layer++ {
+		plainer := withoutLayer(text)
+		if len(plainer) == len(text) || layer == maxLayers {
+			return text, true
+		}
+		text = plainer
+	}
+	return text, false
+}
+
+// hasText reports whether so many ASCII bytes stand in a row. Most words decode to noise, which is not worth unescaping.
+func hasText(decoded []byte, length int) bool {
+	inRow := 0
+	for _, b := range decoded {
+		if inRow++; b > unicode.MaxASCII {
+			inRow = 0
+		} else if inRow >= length {
+			return true
+		}
+	}
+	return false
 }
 
 // base64Values has one more than the value of each character of either alphabet.
@@ -87,15 +114,58 @@ func withoutLayer(text []byte) []byte {
 	}
 }
 
-// unescapeFirst returns the byte that a text begins with in JSON, a URL or HTML, and the length of its spelling.
-func unescapeFirst(text []byte) (b byte, length int) {
-	for _, prefix := range []string{"%", `\u00`} {
-		if end := len(prefix) + 2; len(text) >= end && string(text[:len(prefix)]) == prefix {
-			var value [1]byte
-			if _, err := hex.Decode(value[:], text[len(prefix):end]); err == nil {
-				return value[0], end
-			}
+// numericEscapes are those of URLs, JSON, JavaScript, Python, CSS and C.
+var numericEscapes = []struct {
+	prefix            string
+	base, least, most int
+	// ending may follow the digits.
+	ending string
+	// marksOnly is for a form that plain text can have, such as a path of Windows.
+	marksOnly bool
+}{
+	{prefix: "%", base: 16, least: 2, most: 2},
+	{prefix: "%u", base: 16, least: 4, most: 4},
+	{prefix: `\u`, base: 16, least: 4, most: 4},
+	{prefix: `\x`, base: 16, least: 2, most: 2},
+	{prefix: `\U`, base: 16, least: 8, most: 8},
+	{prefix: `\u{`, base: 16, least: 1, most: 6, ending: "}"},
+	{prefix: `\`, base: 16, least: 2, most: 6, ending: " ", marksOnly: true},
+	{prefix: `\`, base: 8, least: 3, most: 3, marksOnly: true},
+}
+
+// unescapeNumber returns a length of 0 unless the text begins with the number of a byte.
+func unescapeNumber(text []byte) (b byte, length int) {
+	for _, e := range numericEscapes {
+		rest, found := bytes.CutPrefix(text, []byte(e.prefix))
+		count := 0
+		for found && count < min(len(rest), e.most) && strings.IndexByte(digits+"abcdefABCDEF", rest[count]) >= 0 {
+			count++
 		}
+		if count < e.least {
+			continue
+		}
+		value, err := strconv.ParseUint(string(rest[:count]), e.base, 8)
+		if err == nil && (!e.marksOnly || value >= ' ' && value < unicode.MaxASCII && isPunctuation(rune(value))) {
+			return byte(value), len(text) - len(bytes.TrimPrefix(rest[count:], []byte(e.ending)))
+		}
+	}
+	return 0, 0
+}
+
+// oddEscape has the escapes with a brace or a space, which are otherwise no part of a secret.
+const oddEscape = `\\(?:u\{[[:xdigit:]]{0,6}\}?|[[:xdigit:]]{2,6} )`
+
+var finalOddEscape = regexp.MustCompile(oddEscape + `$`)
+
+// startOfFinalEscape returns where such an escape begins if the text ends with one, and otherwise the text's length.
+func startOfFinalEscape(text []byte) int {
+	return len(text) - len(finalOddEscape.Find(text[max(len(text)-maxEscape, 0):]))
+}
+
+// unescapeFirst returns the byte that a text begins with in a script, a URL or HTML, and the length of its spelling.
+func unescapeFirst(text []byte) (b byte, length int) {
+	if b, length = unescapeNumber(text); length > 0 {
+		return b, length
 	}
 	switch {
 	case text[0] == '&':

@@ -45,6 +45,8 @@ type siblingTokens struct {
 	// endings has those of traced, and is nil if there is none. shortest is the least of their lengths.
 	endings  *[math.MaxUint16 + 1]bool
 	shortest int
+	// somePlus says that one has a "+", which a form's parser takes for a space.
+	somePlus bool
 	// someAreUntraced holds while a token that release 0.6.0 has recorded may be valid.
 	someAreUntraced bool
 }
@@ -58,6 +60,7 @@ func siblingsIn(answer *apiv1.NoteSecretsResponse) siblingTokens {
 	}
 	for _, t := range s.traced {
 		s.endings[uint16(t.Trace.GetEnding())], s.shortest = true, min(s.shortest, int(t.Trace.GetLength()))
+		s.somePlus = s.somePlus || slices.Contains(t.Trace.GetMarks(), '+')
 	}
 	return s
 }
@@ -113,6 +116,7 @@ func (c *Credential) allowForSiblings() {
 			c.inSecrets[b] = true
 		}
 	}
+	c.inSecrets[' '] = c.inSecrets[' '] || c.secrets.siblings.somePlus
 }
 
 // quotesSibling reports whether any reading of the text has a traced token.
@@ -121,10 +125,18 @@ func (s *Secrets) quotesSibling(text []byte) bool {
 		return false
 	}
 	for reading := range readingsOf(text, s.siblings.shortest) {
-		for end := endingSize; end <= len(reading); end++ {
-			if s.siblings.endings[endingOf(reading[:end])] && s.endsWithSibling(reading[:end]) {
-				return true
-			}
+		if s.hasSibling(reading) ||
+			s.siblings.somePlus && s.hasSibling(bytes.ReplaceAll(reading, []byte(" "), []byte("+"))) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Secrets) hasSibling(reading []byte) bool {
+	for end := endingSize; end <= len(reading); end++ {
+		if s.siblings.endings[endingOf(reading[:end])] && s.endsWithSibling(reading[:end]) {
+			return true
 		}
 	}
 	return false

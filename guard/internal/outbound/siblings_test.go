@@ -3,6 +3,7 @@ package outbound
 import (
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"net/url"
 	"strings"
 	"testing"
@@ -17,6 +18,31 @@ func recordOf(tokens ...string) (record []*apiv1.SiblingToken) {
 		record = append(record, &apiv1.SiblingToken{Fingerprint: fingerprintOfToken(token), Trace: traceOf(token)})
 	}
 	return record
+}
+
+// escaped spells each mark of a token by a format.
+func escaped(token, format string) string {
+	var spelling strings.Builder
+	for _, r := range token {
+		if isPunctuation(r) {
+			fmt.Fprintf(&spelling, format, r)
+		} else {
+			spelling.WriteRune(r)
+		}
+	}
+	return spelling.String()
+}
+
+func TestAnEscapeWithABraceOrASpaceHidesNoOwnSecret(t *testing.T) {
+	const secret = "4eC39HqL-yjWDarjt/Zr9Lx4Vb"
+	c := credentialOf(t, "X-Api-Key: "+secret)
+	for _, spelling := range []string{escaped(secret, `\u{%x}`), escaped(secret, `\%x `)} {
+		var got strings.Builder
+		must.Do(t, c.CopyMasked(&got, iotest.OneByteReader(strings.NewReader(spelling)), make([]byte, c.LongestSecret()+1)))
+		if got.String() != strings.Repeat("*", len(spelling)) {
+			t.Errorf("%s passed as %s", spelling, &got)
+		}
+	}
 }
 
 func TestATracedTokenIsFoundWhateverItsShapeAndSpelling(t *testing.T) {
@@ -38,6 +64,9 @@ func TestATracedTokenIsFoundWhateverItsShapeAndSpelling(t *testing.T) {
 			strings.NewReplacer("/", `\\\/`, "+", `\u002B`, "!", "&#33;").Replace(token),
 			encoded, "x" + base64.RawURLEncoding.EncodeToString([]byte(token)), url.QueryEscape(encoded),
 			encoded[:20] + "\r\n  " + encoded[20:], encoded[:20] + `\n` + encoded[20:],
+			escaped(token, `\x%02x`), escaped(token, `\u{%x}`), escaped(token, `%%u%04X`), escaped(token, `\%x `),
+			escaped(token, `\%06x`), escaped(token, `\%03o`), strings.ReplaceAll(token, "+", " "),
+			base64.StdEncoding.EncodeToString([]byte(`{"a":"` + escaped(token, `\%c`) + `"}`)),
 		} {
 			if got, err := pass(`["` + spelling + `"]`); !errors.Is(err, errSiblingsToken) || got != `["` {
 				t.Errorf("%q passed as %q, with %v", spelling, got, err)

@@ -11,6 +11,6 @@ In release 0.6.0 the first repeat commits, so this is a regression.
 
 **Fix.** Once the token endpoint has answered, requests wait up to 3.4 s more for the other proxies to hear of the token.
 
-**Cost.** An agent that provokes a 401 delays the other calls at that proxy by a second, at most 8 times in the life of a token.
+**Cost.** An agent that provokes a 401 delays the other calls at that proxy by a second, at most 8 times in the life of a token. [A later fix](one-agents-401-holds-other-roots.md) removed that delay.
 
 **Test.** [The case](../../../test/cases/proxy/shared-client-sends-rejected-token-again.py).
