@@ -28,7 +28,8 @@ func TestAProvoked401DoesNotMakeOthersWaitUntilTheNextTokenIsKnown(t *testing.T)
 		node.grant.untold = &oauth2.Token{AccessToken: "the-second-access-token"}
 		old.rejected.Store(true)
 		began := time.Now()
-		if got := node.Current(); time.Since(began) > renewalPatience || got.token != old.token || !got.IsBeingReplaced() {
+		got := node.Current()
+		if time.Since(began) > renewalPatience || got.token != old.token || !got.IsBeingReplaced() {
 			t.Errorf("after %v a request gets %q", time.Since(began), got.token)
 		}
 		node.AwaitReplacement()

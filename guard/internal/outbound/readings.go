@@ -57,7 +57,7 @@ func yieldLayers(text []byte, yield func([]byte) bool) (plainest []byte, more bo
 	return text, false
 }
 
-// hasText reports whether so many ASCII bytes stand in a row. Most words decode to noise, which is not worth unescaping.
+// hasText reports whether so many ASCII bytes stand in a row. Most words decode to noise, which needs no unescaping.
 func hasText(decoded []byte, length int) bool {
 	inRow := 0
 	for _, b := range decoded {

@@ -38,7 +38,8 @@ func TestAnEscapeWithABraceOrASpaceHidesNoOwnSecret(t *testing.T) {
 	c := credentialOf(t, "X-Api-Key: "+secret)
 	for _, spelling := range []string{escaped(secret, `\u{%x}`), escaped(secret, `\%x `)} {
 		var got strings.Builder
-		must.Do(t, c.CopyMasked(&got, iotest.OneByteReader(strings.NewReader(spelling)), make([]byte, c.LongestSecret()+1)))
+		source := iotest.OneByteReader(strings.NewReader(spelling))
+		must.Do(t, c.CopyMasked(&got, source, make([]byte, c.LongestSecret()+1)))
 		if got.String() != strings.Repeat("*", len(spelling)) {
 			t.Errorf("%s passed as %s", spelling, &got)
 		}
