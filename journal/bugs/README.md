@@ -9,10 +9,14 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [A Celery chord is refused](adapters/chord-is-refused.md) | open |
+| [An edit that drops a write which the API turned away doubles the next write](adapters/edit-that-drops-unsent-write-doubles-the-next.md) | open |
 | [An edited node's changed writes need a quadratic number of requests](adapters/edited-nodes-writes-take-quadratic-time.md) | open |
+| [A failed write gives its key to another that differs only by a header](adapters/failed-write-gives-key-to-other-accounts.md) | open |
 | [A job's retry doubles a write when its agent's parallel calls come in another order](adapters/parallel-tools-double-write-in-retry.md) | open |
 | [Jobs that BullMQ dropped as duplicates filled their root](adapters/dropped-duplicates-fill-root.md) | fixed in part |
 | [After an edit of the state, a node's corrected job got KEY_REUSED](adapters/edited-nodes-job-cannot-write.md) | fixed in part |
+| [An edited node's write waits for the answer to another, even at another service](adapters/edited-nodes-write-waits-for-other-service.md) | fixed in part |
+| [A retried subgraph keeps its bad answer if its model is behind a proxy](adapters/fenced-model-call-keeps-subgraphs-bad-answer.md) | fixed in part |
 | [A resumed subgraph repeats its finished writes if its delegate has another name](adapters/renamed-delegate-restarts-subgraph.md) | fixed in part |
 | [A failed write gets a new key if its delegate is tried again](adapters/retried-delegate-doubles-write.md) | fixed in part |
 | [A retried job repeated the effects of its agent or graph](adapters/retried-job-repeats-agent.md) | fixed in part |
@@ -22,6 +26,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A suspension failed a BullMQ job whose worker had maxStartedAttempts](adapters/suspension-uses-up-started-attempts.md) | fixed in part |
 | [A ToolNode's waiting tool repeats its write after the upgrade of the SDKs](adapters/toolnode-doubles-write-across-upgrade.md) | fixed in part |
 | [Two jobs with different ids could get one carrier](adapters/two-job-ids-share-one-carrier.md) | fixed in part |
+| [A conditional edge that is wrapped like a node shares its node's keys](adapters/wrapped-router-shares-its-nodes-keys.md) | fixed in part |
+| [A Python act that ends with a BaseException holds its revoke despite a declared time](adapters/act-that-raises-base-exception-holds-revoke.md) | fixed |
 | [An agent with only unprotected tools ran on after a revoke](adapters/agent-runs-on-after-revoke.md) | fixed |
 | [Under createAgent's version v1, parallel sub-agents change carriers at a resumption](adapters/agent-v1-swaps-its-subgraphs-keys.md) | fixed |
 | [A stopped agent with a checkpointer of its own got a new carrier in a retry](adapters/agent-with-memory-escapes-stop.md) | fixed |
@@ -40,6 +46,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A live root's add hung while another root was suspended](adapters/debounced-add-waits-for-other-root.md) | fixed |
 | [A revoked root's queued BullMQ job runs under the token of a dropped duplicate](adapters/duplicates-update-moves-job-to-other-root.md) | fixed |
 | [In Python, an edit after an approval revives a stopped agent and repeats the node's writes](adapters/edit-after-approval-revives-stopped-agent.md) | fixed |
+| [After an edit, writes that differ only by a header are made twice](adapters/edit-doubles-writes-that-differ-by-header.md) | fixed |
 | [A person's edit of a retried subgraph is ignored, and the uncorrected write is made](adapters/edit-of-retried-subgraph-is-lost.md) | fixed |
 | [An edit that takes one write away makes the next one again](adapters/edit-that-drops-a-write-doubles-the-next.md) | fixed |
 | [An edited node's parallel writes repeat an equal write](adapters/edited-nodes-parallel-writes-double.md) | fixed |
@@ -62,13 +69,16 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A lock file proved nothing about a killed process of Celery's pool](adapters/killed-pool-child-holds-revoke.md) | fixed |
 | [A retried node's agent orders twice if its input is a HumanMessage](adapters/message-object-doubles-retried-agents-write.md) | fixed |
 | [A stopped agent in a named delegate gets a new carrier when its node is retried](adapters/named-delegate-does-not-keep-agent-stopped.md) | fixed |
+| [A retried Python node that had left its subgraph's stream gets only the rest of that stream](adapters/node-that-leaves-stream-skips-subgraphs-step.md) | fixed |
 | [One GET was sent about 80 times](adapters/one-read-is-sent-a-hundred-times.md) | fixed |
 | [Celery's `send_task` raised TypeError for the option `app`](adapters/option-app-breaks-send-task.md) | fixed |
 | [A chain's later Celery task failed for good if the authority was away](adapters/outage-fails-chain-despite-retries.md) | fixed |
 | [An AI SDK agent's parallel tool calls with one id became one effect](adapters/parallel-calls-with-one-id-merge.md) | fixed |
 | [Subgraphs in parallel named delegates repeat their writes at a retry or a resumption](adapters/parallel-delegates-double-subgraphs-writes.md) | fixed |
 | [A run hung on a paused proxy, although it knew two healthy ones](adapters/paused-proxy-hangs-runs.md) | fixed |
+| [A fenced Celery task after a chord of plain tasks is accepted, and then lost](adapters/plain-chord-loses-fenced-task-after-it.md) | fixed |
 | [A Celery chain with a plain task between fenced ones stopped half way](adapters/plain-task-breaks-fenced-chain.md) | fixed |
+| [A job's retry doubles the write of an AI SDK agent whose prepareCall sets prepareStep](adapters/prepared-calls-step-doubles-retried-write.md) | fixed |
 | [A BullMQ job's promotion overtook the update of its data](adapters/promotion-overtakes-update.md) | fixed |
 | [A model call that waited in LangChain's queue was sent with another root's token](adapters/queued-model-call-takes-other-roots-token.md) | fixed |
 | [A rate-limited BullMQ job is not taken for a retry, and doubles its agent's write](adapters/rate-limited-job-doubles-agents-write.md) | fixed |
@@ -78,6 +88,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A refusal of the read after a 303 was reported as the write's](adapters/refused-read-after-303-denies-write.md) | fixed |
 | [A Request that was given as options turned a DELETE into a GET](adapters/request-as-options-turns-delete-into-get.md) | fixed |
 | [A BullMQ job that is retried with `resetAttemptsStarted` doubles its agent's write](adapters/reset-job-doubles-agents-write.md) | fixed |
+| [A resume that also updates the state is not taken for an edit](adapters/resume-with-update-cannot-write.md) | fixed |
 | [A job that resumed its thread skipped the write of a subgraph without checkpoints](adapters/resumed-job-skips-subgraphs-write.md) | fixed |
 | [After a retry, an approval resumes the failed attempt's subgraph](adapters/resumption-meets-failed-attempts-subgraph.md) | fixed |
 | [A retried agent's parallel writes timed out while they waited for each other](adapters/retried-agents-writes-wait-in-turn.md) | fixed |
@@ -132,6 +143,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A root acts after the wait for the archive, although its revoke came during the wait](archive/no-revoke-while-store-is-down.md) | fixed in part |
 | [After one accepted loss, a pack that is away for a moment makes an incident NOT_FOUND, and `audit` exit 0](archive/old-loss-makes-incident-not-found.md) | fixed in part |
 | [A restore lacked amendments from before the time that it called known](archive/restore-lacks-known-amendment.md) | fixed in part |
+| [A root that 0.6.0 restored with its revoke pending is logged as revoked twice](archive/restored-root-joins-second-incident.md) | fixed in part |
 | [After a restore, an `unknown` row cannot be amended](archive/restored-unknown-cannot-be-amended.md) | assumed |
 | [A rollback of every replica that no archive has seen](archive/rollback-without-a-witness.md) | assumed |
 | [`archive set --accept-loss` did nothing if the new place was a backup](archive/accept-loss-ignored-for-a-backup.md) | fixed |
@@ -167,6 +179,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A restore that is killed during its copy refuses the same command](archive/killed-restore-refuses-same-command.md) | fixed |
 | [A restore's "known until" fell far behind in rolling restarts](archive/known-until-lags.md) | fixed |
 | [Old roots left for the archive before they were indexed](archive/labels-lost-after-upgrade.md) | fixed |
+| [At cluster version 6, the new command's stop under a finished root is in no incident](archive/late-stop-leaves-no-trace-at-version-6.md) | fixed |
 | [After a rotation, a restore still needed the leaked signing key](archive/leaked-key-ends-restores.md) | fixed |
 | [A limited revoker needed the archive to cut live roots](archive/limited-revoker-needs-archive.md) | fixed |
 | [A limited revoker could not revoke while the store was down](archive/limited-revoker-needs-store.md) | fixed |
@@ -190,6 +203,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A refused call erased a restored root's warning that a call may still land](archive/recall-erases-mark-of-open-call.md) | fixed |
 | [One late spawn under a large archived root panicked each leader](archive/recall-of-large-epoch-crashes.md) | fixed |
 | [Receipt ids began again at 1 after a restore](archive/receipt-ids-repeat.md) | fixed |
+| [A rebind that was refused as `TOO_LARGE` happens later, and its carrier outlives the revoke](archive/refused-rebind-lands-later.md) | fixed |
 | [A rehearsed cluster claimed the archive of its silent original](archive/rehearsal-claims-silent-original.md) | fixed |
 | [A leaked key that was removed from the trust file was believed again](archive/removed-key-comes-back.md) | fixed |
 | [While the store fails, a repeated stop names a later root's revoke](archive/repeated-stop-names-later-roots-revoke.md) | fixed |
@@ -213,11 +227,13 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [`verify` called a restored root's final revoke pending](archive/restored-bundle-called-pending.md) | fixed |
 | [A restored certificate named a holder that the restore lacked](archive/restored-certificate-names-lost-holder.md) | fixed |
 | [`verify` called a restored cluster's own export forged](archive/restored-export-fails-verify.md) | fixed |
+| [After a restore that lacks a carrier's later root, its stop never ends, and the command says that there is no such carrier](archive/restored-stop-of-lost-holder-never-ends.md) | fixed |
 | [After a restore, a stop was acknowledged although its carrier's call was open at the loss](archive/restored-stop-passes-over-open-call.md) | fixed |
 | [After a restore, an amendment denied that the effect existed](archive/restored-unknown-not-found.md) | fixed |
 | [`rotate signing retire` passed before a restore could do without the old keys](archive/retire-passes-before-the-store-has-it.md) | fixed |
 | [The retry of a redirected request got `KEY_REUSED` once its root was archived, or if its location was long](archive/retry-after-307-of-archived-root.md) | fixed |
 | [A node that missed a move of the archive wrote to the old place](archive/returning-node-writes-to-old-archive.md) | fixed |
+| [After a restore, a new carrier takes a lost carrier's id, and acts under a root whose revoke is acknowledged](archive/reused-carrier-id-acts-under-ended-root.md) | fixed |
 | [Revoking a key on old disks hid the control group's rollback](archive/revoke-hides-control-rollback.md) | fixed |
 | [Roots expired while a half-upgraded cluster waited for the archive](archive/roots-expire-midway-through-upgrade.md) | fixed |
 | [A second restore's claim stopped no old node](archive/second-restores-claim-stops-no-old-node.md) | fixed |
@@ -260,6 +276,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A rebound carrier's finish under a suspended root got OUTCOME_UNKNOWN](authority/finish-under-suspended-holder-is-unknown.md) | fixed |
 | [A bundle was called whole although it lacked a stopped carrier with an unknown outcome](authority/finished-carriers-stop-is-in-no-bundle.md) | fixed |
 | [A search for a root that had finished found none of its incidents](authority/finished-root-hides-its-incident.md) | fixed |
+| [The certificate of a forced partial stop verifies as quiescent](authority/forced-partial-stop-verifies-quiescent.md) | fixed |
 | [A rebound carrier's step was refused as soon as its new root was full](authority/full-new-root-refuses-step.md) | fixed |
 | [A stop stayed half done for good, and its carrier went on committing](authority/half-done-stop-calls-live-carrier-revoked.md) | fixed |
 | [A Resume that had ended nothing got OVERRULED](authority/idle-resume-is-overruled.md) | fixed |
@@ -355,7 +372,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A read that failed long ago makes a revoke need the gateway](mcp/old-failed-read-holds-revoke.md) | open |
 | [A sealed sub-agent's thread goes on after the stop of its parent](mcp/stop-spares-sealed-childs-thread.md) | open |
 | [A failed read's helper acted after the acknowledgement](mcp/failed-read-starts-helper.md) | fixed in part |
-| [Failed reads use up a long-lived root's permits](mcp/failed-reads-fill-gateway.md) | fixed in part |
 | [A revoke locked a rebound carrier out of a stdio server](mcp/mcp-rebound-carrier-locked-out.md) | fixed in part |
 | [A task's id that was given out again showed a sibling's result](mcp/mcp-reused-id-gives-siblings-result.md) | fixed in part |
 | [A helper that starts after a read's error outlasts the revoke](mcp/read-answered-with-error-starts-helper.md) | fixed in part |
@@ -368,11 +384,13 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A task's question held a suspension](mcp/asking-task-holds-suspension.md) | fixed |
 | [A confirmation made a tool pay after an acknowledged suspension](mcp/confirmation-passes-acknowledged-suspension.md) | fixed |
 | [A process was evicted between two rounds of a call](mcp/eviction-between-rounds-uses-up-key.md) | fixed |
+| [Failed reads use up a long-lived root's permits](mcp/failed-reads-fill-gateway.md) | fixed |
 | [A finished rebound carrier held a revoke without end](mcp/finished-rebound-carrier-holds-revoke.md) | fixed |
 | [`--finished-within` ended a running MCP task whose announcement was lost](mcp/finished-within-ends-task-with-lost-answer.md) | fixed |
 | [A gateway that was given another tool server kept the service's declarations](mcp/gateway-upstream-keeps-declarations.md) | fixed |
 | [A gateway's handshake fails while the sinks are away](mcp/handshake-needs-cluster.md) | fixed |
 | [A service stayed held after `service set` had ended](mcp/hold-outlives-its-command.md) | fixed |
+| [An error with no id on a call's stream ends its permit as refused, while the tool works on](mcp/idless-error-ends-running-call.md) | fixed |
 | [`make independent-check` failed at the MCP gateway](mcp/independent-check-fails-at-the-gateway.md) | fixed |
 | [A late declaration lets a failed read's helper outlast the revoke](mcp/late-declaration-frees-reads-helper.md) | fixed |
 | [A live parent cannot ask about its rebound child's task](mcp/live-parent-loses-rebound-childs-task.md) | fixed |
@@ -430,11 +448,13 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [An older call's deadline threw away a new call's confirmation](mcp/older-calls-deadline-discards-confirmation.md) | fixed |
 | [One call's end threw away another's confirmation](mcp/parallel-call-discards-confirmation.md) | fixed |
 | [A rebound carrier's task stayed with its first root](mcp/rebound-carriers-task-stays-with-dead-root.md) | fixed |
+| [A tool's call that is answered with 303 is recorded as committed](mcp/redirected-tool-call-is-committed.md) | fixed |
 | [A settled spare is taken to cover a later read](mcp/settled-spare-covers-later-read.md) | fixed |
 | [A stale view threw away a person's confirmation](mcp/stale-view-discards-confirmation.md) | fixed |
 | [A stop breaks off a sibling's call that is declared to have no effects](mcp/stop-breaks-siblings-declared-call.md) | fixed |
 | [A stop uses up the key of a sibling's call that is between two rounds](mcp/stop-breaks-siblings-round.md) | fixed |
 | [The stop of a carrier without helpers kills a live sibling's helper](mcp/stop-kills-siblings-helper.md) | fixed |
+| [A stop kills a live sibling's tool that has outlasted the gateway's timeout](mcp/stop-kills-siblings-slow-call.md) | fixed |
 | [A suspension threw away an agent's confirmation](mcp/suspension-discards-agents-confirmation.md) | fixed |
 | [A withheld task held the revoke until a person came](mcp/withheld-task-needs-person.md) | fixed |
 
@@ -591,6 +611,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A suspension spent a River job's attempt](postgres-and-river/suspension-spends-jobs-attempt.md) | fixed in part |
 | [A COMMIT that was cancelled before its standby had it was confirmed](postgres-and-river/cancelled-commit-before-standby.md) | fixed |
 | [A guard's Close did not order its settlements before its return](postgres-and-river/close-without-ordering.md) | fixed |
+| [pgguard rolls back a COMMIT that waits 10 s for a lock, though nothing is revoked](postgres-and-river/commit-that-waits-for-lock-fails.md) | fixed |
 | [An old primary's permits starved the resolver](postgres-and-river/failover-starves-resolver.md) | fixed |
 | [An insert that was repeated across the upgrade acted twice](postgres-and-river/insert-repeated-across-upgrade-acts-twice.md) | fixed |
 | [A job that failed at an old worker was cancelled by a new one](postgres-and-river/job-retried-by-other-release-is-cancelled.md) | fixed |
@@ -700,6 +721,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A job whose status was still null or absent was `committed`](proxy/job-with-no-status-yet.md) | fixed |
 | [A key that was repeated on one line made a second effect](proxy/joined-keys-make-second-effect.md) | fixed |
 | [A quiet stream with a key is not cut off a minute after its agent has gone](proxy/keyed-quiet-stream-outlasts-its-agent.md) | fixed |
+| [A keyed stream that has sent only its headers outlasts its agent](proxy/keyed-stream-without-events-outlasts-its-agent.md) | fixed |
 | [A read that started a job was taken for a poll](proxy/known-status-path-hides-new-job.md) | fixed |
 | [An agent's last poll of a finished job held its revoke](proxy/late-poll-holds-revoke.md) | fixed |
 | [A later `--no-effects` matched a permit's label, and not its call](proxy/later-declaration-matches-label.md) | fixed |
@@ -916,6 +938,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Going back to an upstream lost its credential file and its jobs](secrets/going-back-loses-credential-file.md) | fixed |
 | [The proxy overwrote data that looked like an OAuth token](secrets/guessed-mask-corrupts-record.md) | fixed |
 | [A key that is a plain digest is refused as a secret, for good](secrets/hashed-key-is-taken-for-secret.md) | fixed |
+| [Another service's OAuth token shows if the API escapes it as JavaScript does](secrets/hex-escaped-siblings-token-shows.md) | fixed |
 | [The key of one service's edge was given another service's secrets](secrets/isolated-edge-key-gets-other-secrets.md) | fixed |
 | [The query of a job's URL reached the export and the archive](secrets/job-query-in-export.md) | fixed |
 | [A JWT that is data was overwritten where a read ended](secrets/jwt-data-masked-at-a-read.md) | fixed |
@@ -929,6 +952,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [In observe mode an agent could read the proxy's credential](secrets/observe-shows-credential.md) | fixed |
 | [An edge of release 0.6.0 refused every agent once the nodes were upgraded](secrets/old-edge-refuses-after-version-rises.md) | fixed |
 | [The first upgraded MCP gateway stopped those of release 0.6.0](secrets/old-gateway-refuses-beside-new-one.md) | fixed |
+| [One agent's 401 holds every root's calls for over a second, where several services use OAuth](secrets/one-agents-401-holds-other-roots.md) | fixed |
 | [A stream that was opened in observe mode showed the service's first secret](secrets/open-stream-shows-first-secret.md) | fixed |
 | [An operator's key sent the upstream's credential to another host](secrets/operator-takes-credential.md) | fixed |
 | [An operator's key sent one service's credential to another service's host](secrets/operator-takes-other-services-credential.md) | fixed |
@@ -966,8 +990,10 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A child that started without a carrier fails although it was rebound](temporal/child-of-full-root-is-lost-despite-rebind.md) | open |
 | [An activity that a worker of 0.5.0 began does not move with its workflow](temporal/old-workers-activity-stays-behind.md) | open |
 | [A revoked parent's timeout ends its rebound child](temporal/parents-timeout-ends-rebound-child.md) | open |
+| [A workflow loses a signal as it continues as new, if a suspension has held back its detached child](temporal/detached-childs-start-loses-signal.md) | fixed in part |
 | [A child's start waited up to 512 s after a resume](temporal/temporal-child-waits-after-resume.md) | fixed in part |
 | [An activity waits for a service that it never calls](temporal/activity-waits-for-unrelated-service.md) | fixed |
+| [A TypeScript activity that blocks its event loop runs again for ever, whatever its retry policy](temporal/blocking-activity-ignores-its-attempts.md) | fixed |
 | [A revoked workflow's cleanup cancelled its rebound child by id](temporal/cleanup-cancels-rebound-child.md) | fixed |
 | [Mended code cannot replay a revoked Go parent that has panicked](temporal/mended-panic-cannot-replay.md) | fixed |
 | [A waiting workflow could not be replayed after an old worker's task](temporal/old-worker-breaks-waiting-workflows-replay.md) | fixed |
@@ -1006,6 +1032,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A watch panicked a Go workflow whose worker wraps activities' futures](temporal/temporal-wrapped-future-panics-watch.md) | fixed |
 | [temporalguard did not build after `go get`](temporal/temporalguard-from-go-get-does-not-build.md) | fixed |
 | [A TypeScript activity with an output type never went on after a resume](temporal/typed-activity-never-resumes.md) | fixed |
+| [A Go activity whose effect was not sent runs again for ever, whatever its retry policy](temporal/unsent-effect-ignores-activitys-attempts.md) | fixed |
 
 ## tests
 
