@@ -16,12 +16,14 @@ func TestFenceScripts(t *testing.T) {
 		{"holder sleeps under its birth root", three, holderSleepsUnderItsBirthRoot},
 		{"revoked parent names a rebound child", three, revokedParentNamesAReboundChild},
 		{"rebind lands after its release", three, rebindLandsAfterItsRelease},
+		{"rebind lands while a revoke is pending", three, rebindLandsDuringARevoke},
 		{"grant is late and a fence is not", three, grantIsLate},
 		{"rebind lands between a fence and its release", three, rebindLandsBeforeTheRelease},
 		{"rebound parent repeats itself", three, reboundParentRepeatsItself},
 		{"grant and fence arrive together", three, grantAndFenceArriveTogether},
 		{"rebind comes after the cut", three, rebindComesAfterTheCut},
 		{"rebind is repeated after its roots are gone", three, rebindIsRepeated},
+		{"rebind is repeated while a revoke is pending", three, rebindIsRepeatedAfterItsRelease},
 		{"sink is paused for twenty seconds", three, sinkIsPaused},
 		{"authority is out of reach", three, authorityIsOutOfReach},
 	})
@@ -88,6 +90,25 @@ func rebindLandsAfterItsRelease(w *world) {
 	w.revoke(second)
 	w.sleep(300 * ms)
 	w.entrance = nil
+}
+
+// Likewise, but another carrier's permit keeps the revoke from being final, so only the release refuses the rebind.
+func rebindLandsDuringARevoke(w *world) {
+	first, carrier := w.agent()
+	second := w.rootIn(1)
+	w.send(7, w.child(second.Self, "other"), mail, habits{dawdle: 2 * time.Second})
+	w.sleep(50 * ms)
+	w.entrance = w.node(6)
+	w.delay(200*ms, 7, 6)
+	w.launch(func() { w.rebind(second, carrier) })
+	w.sleep(30 * ms)
+	w.network.heal()
+	w.cut(second, 500)
+	w.entrance = nil
+	w.rebind(second, carrier)
+	w.revoke(first)
+	w.pay(7, carrier)
+	w.sleep(2 * time.Second)
 }
 
 // The carrier's one root is fenced by the second shard, while the first cannot deliver the next grant.
@@ -163,6 +184,21 @@ func rebindIsRepeated(w *world) {
 		w.pay(7, carrier)
 	}
 	w.rebind(w.rootIn(1), carrier)
+}
+
+// The second root has let the carrier go, and another carrier's permit keeps its revoke from being final.
+func rebindIsRepeatedAfterItsRelease(w *world) {
+	first, carrier := w.agent()
+	second, other := w.agent()
+	w.rebind(second, carrier)
+	w.send(7, other, mail, habits{dawdle: 2 * time.Second})
+	w.sleep(50 * ms)
+	w.cut(second, 500)
+	w.rebind(second, carrier)
+	w.pay(7, carrier)
+	w.revoke(first)
+	w.pay(7, carrier)
+	w.sleep(2 * time.Second)
 }
 
 // The leader takes an effect, and wakes long after the acknowledgement.
