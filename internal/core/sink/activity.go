@@ -69,8 +69,9 @@ func (a *activity) of(c ident.Carrier) *apiv1.CarrierActivity {
 func detached(c ident.Carrier) ident.Carrier { return ident.CarrierFromKey(c.AppendKey(nil)) }
 
 func (a *activity) effect(row *ledger.Row) *apiv1.Effect {
+	operation := revocation.Blot(string(row.Operation))
 	e := &apiv1.Effect{
-		Carrier: row.Carrier.String(), Service: a.names.Group.Service, Operation: string(row.Operation),
+		Carrier: row.Carrier.String(), Service: a.names.Group.Service, Operation: operation,
 		Key: string(row.AgentKey()), Status: row.Outcome.String(), Time: revocation.Time(row.TimeMs),
 	}
 	if row.Attempt != 0 {

@@ -63,6 +63,7 @@ func (m *machine) noteOpen(p *permit) {
 	if p.stop != nil {
 		row.ExternalRef = p.refInLedger(m.stream.Version())
 	}
+	m.blotOperation(&row)
 	m.stream.Note(notePermit, m.permitKey(p), ledger.AppendArchived(nil, p.root, &row))
 }
 

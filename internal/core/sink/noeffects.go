@@ -37,6 +37,7 @@ func (m *machine) fileReads(root ident.Root, only *pb.Subset) {
 		row.Declaration = p.admit().Declaration
 		freeIfUnanswered(&row)
 		m.permits.close(p)
+		m.blotOperation(&row)
 		m.ledger.Root(root).Append(&row)
 	}
 }

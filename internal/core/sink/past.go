@@ -112,6 +112,7 @@ func (m *machine) file(s carrierRoots, root ident.Root, row *ledger.Row) Status 
 			row.Key = attemptKey(row.Key, row.Attempt)
 		}
 	}
+	m.blotOperation(row)
 	m.ledger.Root(root).Append(row)
 	m.result.Root, m.result.Row = root, *row
 	return Recorded

@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/externalref"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -102,6 +103,13 @@ func (p *permit) refInLedger(version topology.Version) []byte {
 		return p.publicRef()
 	}
 	return []byte(externalref.ForAuditors(string(p.stop.ExternalRef)))
+}
+
+// blotOperation hides from auditors what an open permit keeps whole for its resolver.
+func (m *machine) blotOperation(row *ledger.Row) {
+	if len(row.Operation) > 0 && m.stream.Version() >= topology.SeventhVersion {
+		row.Operation = codec.BytesOf(revocation.Blot(codec.View(row.Operation)))
+	}
 }
 
 // Answers that open permits keep are stored with them, so they are bounded. The same

@@ -17,6 +17,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -42,10 +43,11 @@ func (a *Server) ListPermits(
 	}
 	for i, permit := range page.GetPermits() {
 		ref, scope := externalref.ForAuditors(permit.ExternalRef), externalref.ForAuditors(permit.VoidScope)
-		if ref != permit.ExternalRef || scope != permit.VoidScope {
+		operation := revocation.Blot(permit.Operation)
+		if ref != permit.ExternalRef || scope != permit.VoidScope || operation != permit.Operation {
 			// A partition shares one reply among all who ask the same, so the reply must not be changed.
 			page.Permits[i] = proto.CloneOf(permit)
-			page.Permits[i].ExternalRef, page.Permits[i].VoidScope = ref, scope
+			page.Permits[i].ExternalRef, page.Permits[i].VoidScope, page.Permits[i].Operation = ref, scope, operation
 		}
 	}
 	return page, nil

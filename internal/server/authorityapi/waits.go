@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -44,7 +45,7 @@ func (a *Server) explainWaits(ctx context.Context, states ...*apiv1.Revocation) 
 		explained[i] = proto.CloneOf(state)
 		for _, wait := range explained[i].GetWaitingOn() {
 			if p := permits[wait.AttemptId]; p != nil {
-				wait.Operation, wait.HolderState, wait.Voidable = p.Operation, p.HolderState, p.Voidable
+				wait.Operation, wait.HolderState, wait.Voidable = revocation.Blot(p.Operation), p.HolderState, p.Voidable
 				wait.WouldEnd, wait.EndsInMs = p.WouldEnd, p.EndsInMs
 			}
 		}

@@ -150,7 +150,8 @@ func (h *hosted) prepareAdmit(p *parser, r *apiv1.AdmitRequest, op *sink.Op) err
 			"send the %d bytes of the payload's SHA-256, in JSON as base64", len(r.PayloadDigest), sha256.Size)
 	}
 	op.PayloadDigest = r.PayloadDigest
-	op.Holder, op.Operation = codec.BytesOf(h.holderToStore(r.Holder)), codec.BytesOf(revocation.Blot(r.Operation))
+	// A resolver must read back a JSON Web Token by which an API names something. Rows and lists hide that.
+	op.Holder, op.Operation = codec.BytesOf(h.holderToStore(r.Holder)), codec.BytesOf(revocation.BlotOwn(r.Operation))
 	op.Exclusive = r.Exclusive || strings.HasSuffix(r.Holder, ident.ExclusiveMark)
 	op.Voidable, op.Read, op.VoidScope = r.Voidable, r.Read, codec.BytesOf(r.VoidScope)
 	if err := takeTraits(h.server.config.Leased, r, op); err != nil {

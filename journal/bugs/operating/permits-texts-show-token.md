@@ -16,8 +16,8 @@ Status: fixed.
 
 **Fix.** The sink passes all three through `revocation.Blot`, which puts a digest of the same length in the place of each token, API key or JSON Web Token.
 A plain mask would have made two holders one, and a shortened operation look whole. 
-A resolver must read back an open permit's void scope, the path of a proxy's job, and a JSON Web Token by which an API names a job. Those stay whole in the permit, and are blotted in the authority's list of permits and in every row of the ledger.
+A resolver must read back an open permit's void scope, the path of a proxy's job, and a JSON Web Token by which an API names a job or [the target of a request](../proxy/resolver-gets-blotted-operation.md). Those stay whole in the permit, and are blotted in the authority's list of permits and in every row of the ledger.
 
-**Cost.** A guard or a resolver cannot read a secret back from an operation, a holder or the reference of a permit that has ended.
+**Cost.** A guard or a resolver cannot read a secret back from a holder, or from the operation or the reference of a permit that has ended.
 
 **Tests.** permits-texts-show-token.py, permits-texts-show-jwt.py and open-permits-texts-show-secrets.py in test/cases/access, `TestABlottedWebTokenKeepsOnlyItsHeaderAndLength` and `TestBlottedTextsKeepTheirLengthsAndStayDifferent`.

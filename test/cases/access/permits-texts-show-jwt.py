@@ -2,6 +2,7 @@
 """A JSON Web Token in a permit's operation must not reach auditors. --control leaves it out."""
 
 import base64
+import re
 
 from rig import CONTROL, Cluster, main, need
 
@@ -16,6 +17,12 @@ def scene():
         c.cli("permit", "admit", "crm", "a", "--holder", "h", "--operation", operation, "--token", agent["token"])
         listed = c.cli("permit", "list", "--json", key=auditor).out
         need("/callbacks/" in listed, "the permit is not listed")
+        attempt = re.search(r'"attemptId": *"([^"]+)"', listed)[1]
+        listed += c.cli("root", "show", "run", "--json", key=auditor).out
+        c.cli("permit", "abandon", attempt, "--note", "it is gone", "--yes")
+        rows = c.cli("ledger", "export", "run", key=auditor).out
+        need("/callbacks/" in rows, "the row is not in the ledger")
+        listed += rows
     return JWT in listed, f"an auditor reads {'the' if JWT in listed else 'no'} token"
 
 
