@@ -93,7 +93,6 @@ These come from reading, unless they say otherwise.
 - A stop that is completed over an hour after its partial stop may fall into another incident. After a restore, a partial stop's bundle lacked the untraced descendant.
 - With the store down, the stop of a carrier that once had a forced and archived root got `OUTCOME_UNKNOWN`, where 0.6.0 said `FORCED`.
 - Midway through an upgrade, the check for room on a spare may count no reserve. A voter whose syncs take over 1.5 s may stop an election.
-- At its bound on failed reads, the MCP gateway could refuse only the reads that need a new spare, and keep its process.
 - A shard that is still down 5 s after a wait for the archive has ended can renew a view just before its kept cut arrives. A kept revoke of a root's newest epoch was once not made, on a crowded machine.
 - A node that is cut off when the cluster's first OAuth token is fetched does not withhold that token.
 - A restore in the middle of a move of the archive once dropped rows that were at the `--also-from` place. It reported the loss, with the wrong reason.
@@ -102,3 +101,9 @@ These come from reading, unless they say otherwise.
 - Two threads that were seeded outside a run, with unwrapped nodes and one run name, once lost a write.
 - With the store down and a limited key, the console's lists of roots were still loading after 2 s.
 - The record of clients' calls has lacked lost unsynced writes, wrong clocks, limited keys, a proxy without a resolver, and S3.
+- Two stdio gateways of one service count failed reads' spares apart, so together they could fill a root's limit. A keyed stream with no body outlasts its agent unless it is `text/event-stream`.
+- A Temporal run that closes late drops a request to cancel, and signals beyond 1.5 MB. A next run in the other language, or on a worker of 0.6.0, gets no handed signals.
+- A restored cluster gives out lost epochs and carriers' ids again, so its ledgers can have a row from each generation for one id and key.
+- One workflow's new steps can fill a root to twice its limit, which may leave no room for another workflow's.
+- Short secrets share one fingerprint, so the limit of 128 does not bound them, and any short `public =` line may hide the loss of one. A limited key may learn from `Reauthorize` that a root reaches an isolated service.
+- A unique River job of a kind in `OnlyAct` that was stopped after its `Act` once ended as completed, without its follow-up.

@@ -45,8 +45,8 @@ func (a *Server) explainWaits(ctx context.Context, states ...*apiv1.Revocation) 
 		explained[i] = proto.CloneOf(state)
 		for _, wait := range explained[i].GetWaitingOn() {
 			if p := permits[wait.AttemptId]; p != nil {
-				wait.Operation, wait.HolderState, wait.Voidable = revocation.Blot(p.Operation), p.HolderState, p.Voidable
-				wait.WouldEnd, wait.EndsInMs = p.WouldEnd, p.EndsInMs
+				wait.Operation, wait.HolderState = revocation.Blot(p.Operation), p.HolderState
+				wait.Voidable, wait.WouldEnd, wait.EndsInMs = p.Voidable, p.WouldEnd, p.EndsInMs
 			}
 		}
 	}
