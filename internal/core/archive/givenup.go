@@ -56,13 +56,18 @@ func (f Folder) explain(cause error) error {
 	return unavailable(cause)
 }
 
-// hasGivenUp goes by the record's list. Until the record has one, it covers all that was written before it.
+// hasGivenUp goes by the record's list. Until the record has one, it covers all that was written before it, except
+// the packs that the place had when the loss was accepted.
 func (f Folder) hasGivenUp(pack packError) bool {
 	var record struct {
 		Objects []string `json:"objects"`
+		Kept    []string `json:"kept"`
 	}
 	if _, text, err := NewestGivenUp(f.Store, f.Generation); err != nil || json.Unmarshal(text, &record) != nil {
 		return false
 	}
-	return slices.Contains(record.Objects, pack.name) || record.Objects == nil && !pack.afterLoss
+	if record.Objects != nil {
+		return slices.Contains(record.Objects, pack.name)
+	}
+	return !pack.afterLoss && !slices.Contains(record.Kept, pack.name)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"google.golang.org/protobuf/proto"
 
@@ -48,6 +49,27 @@ func (p *Pack) Add(item []byte) *pb.Location {
 
 // packName spreads packs over folders, since a year has millions.
 func (f Folder) packName(pack uint64) string { return f.path("packs/%03x/%016x", pack>>52, pack) }
+
+// Packs returns the names of those that the store has.
+func (f Folder) Packs() (packs []string, _ error) {
+	folders, err := f.Store.List(f.path("packs"))
+	if err != nil {
+		return nil, err
+	}
+	for _, folder := range folders {
+		if _, err := strconv.ParseUint(folder, 16, 12); err != nil {
+			continue // Another program has left a file here.
+		}
+		names, err := f.Store.List(f.path("packs/%s", folder))
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			packs = append(packs, f.path("packs/%s/%s", folder, name))
+		}
+	}
+	return packs, nil
+}
 
 // PackName returns the name of the pack that has one of a group's items.
 func PackName(group string, at *pb.Location) string {

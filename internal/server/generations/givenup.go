@@ -8,11 +8,13 @@ import (
 	"slices"
 
 	"github.com/go-json-experiment/json"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/objectstore"
+	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // Only the nodes know what a lost archive had. So a loss is accepted twice: once to give them an empty place, and
@@ -21,13 +23,15 @@ import (
 const givenUpAdvice = "A loss of the archive was accepted. If that is all that it lacks, run " +
 	"`rootfence archive set --accept-loss` again."
 
-// givenUp is accepted-loss.json. It is empty until the second time.
+// givenUp is accepted-loss.json. It has only Kept until the second time.
 type givenUp struct {
 	Cluster string `json:"cluster,omitempty"`
 	// Objects has the names of packs, and of the folders or the last points of earlier generations.
 	Objects   []string `json:"objects,omitempty"`
 	KeyID     string   `json:"keyId,omitempty"`
 	Signature []byte   `json:"signature,omitempty"`
+	// Kept has the packs that a backup had at the first time. It needs no signature, since it gives nothing up.
+	Kept []string `json:"kept,omitempty"`
 }
 
 func (g *givenUp) message() []byte { return fmt.Appendf(nil, "%q %q", g.Cluster, g.Objects) }
@@ -50,14 +54,46 @@ func readGivenUp(store archive.Store, generation uint32, trust *certificate.Trus
 	return g, nil
 }
 
-// acceptLoss writes the empty record, unless the store has one.
-func (f folder) acceptLoss(trust *certificate.Trust) error {
-	if accepted, err := readGivenUp(f.store, f.generation, trust); accepted != nil {
+// acceptLoss writes the first record, unless the store has one.
+func (f folder) acceptLoss(plan *config.Plan) error {
+	if accepted, err := readGivenUp(f.store, f.generation, plan.Trust()); accepted != nil {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return archive.PutChecked(f.store, archive.GivenUpName(f.generation), []byte("{}\n"))
+	kept, err := f.packsSoFar(plan)
+	if err != nil {
+		return fmt.Errorf("the archive cannot be read: %w", err)
+	}
+	return f.writeGivenUp(&givenUp{Kept: kept})
+}
+
+// packsSoFar lists the packs of the plan's groups, in this generation and the earlier ones.
+func (f folder) packsSoFar(plan *config.Plan) ([]string, error) {
+	layout, err := topology.New(plan.Map)
+	if err != nil {
+		return nil, err
+	}
+	packs := make([][]string, len(layout.Groups)*int(f.generation))
+	var looks errgroup.Group
+	looks.SetLimit(copiesAtOnce)
+	for i := range packs {
+		generation, g := uint32(i/len(layout.Groups))+1, layout.Groups[i%len(layout.Groups)]
+		looks.Go(func() (err error) {
+			packs[i], err = folder{f.store, generation}.group(g.Name).Packs()
+			return err
+		})
+	}
+	err = looks.Wait()
+	return slices.Concat(packs...), err
+}
+
+func (f folder) writeGivenUp(g *givenUp) error {
+	text, err := json.Marshal(g)
+	if err != nil {
+		return err
+	}
+	return archive.PutChecked(f.store, archive.GivenUpName(f.generation), append(text, '\n'))
 }
 
 // GiveUp records what a cluster's archive lacks, if its loss has been accepted. It returns how many objects that is.
@@ -83,11 +119,7 @@ func GiveUp(ctx context.Context, plan *config.Plan) (int, error) {
 	signers, active := (&config.Keys{Signing: plan.Secrets.Signing}).Signers(certificate.Authority)
 	g := &givenUp{Cluster: plan.Map.ClusterId, Objects: slices.Sorted(maps.Keys(lost)), KeyID: active}
 	g.Signature = archive.SignGivenUp(signers[active], g.message())
-	text, err := json.Marshal(g)
-	if err != nil {
-		return 0, err
-	}
-	return len(lost), archive.PutChecked(store, archive.GivenUpName(f.generation), append(text, '\n'))
+	return len(lost), f.writeGivenUp(g)
 }
 
 // lost returns the errors of the earlier generations and the packs that the store lacks, by their names.

@@ -42,7 +42,7 @@ func SetArchive(ctx context.Context, plan *config.Plan, dir string, setting *con
 			err = f.beginMove(ctx, plan, setting, acceptLoss)
 		}
 		if err == nil && acceptLoss {
-			err = f.acceptLoss(plan.Trust())
+			err = f.acceptLoss(plan)
 		}
 	}
 	if err != nil {

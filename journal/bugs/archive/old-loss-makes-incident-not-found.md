@@ -1,6 +1,6 @@
 # After one accepted loss, a pack that is away for a moment makes an incident NOT_FOUND, and `audit` exit 0
 
-Status: fixed in part.
+Status: fixed.
 
 **Found by** a tester of the operator's tools.
 
@@ -14,10 +14,10 @@ Status: fixed in part.
 
 **Cause.** `Folder.explain` asked only whether accepted-loss.json exists.
 
-**Fix.** A read goes by that record's list once it has one. Until then, it gives up no pack that was written after the record, which the pack's locations say.
+**Fix.** A read goes by that record's list once it has one. Until then, it gives up no pack that was written after the record, which the pack's locations say, and none that the place had when the loss was accepted, which the first record lists as `kept`.
 
-**Cost.** From cluster version 7, each upload of a pack makes one more small read for each generation, and a location has one more field.
+**Cost.** From cluster version 7, each upload of a pack makes one more small read for each generation, and a location has one more field. The first `--accept-loss` lists the place's packs, and a read of a missing pack reads that list.
 
-**Open.** Until the record has its list, an older pack that is away for a moment still counts as lost, although the backup had it. Giving up only listed packs would make the audit log unreadable in a cluster that has accepted its loss only once.
+**Rejected.** Giving up only listed packs would make the audit log unreadable in a cluster that has accepted its loss only once.
 
-**Tests.** test/cases/archive/old-loss-makes-incident-not-found.py. test/cases/archive/accepted-backup-makes-incident-not-found.py is expected to fail.
+**Tests.** test/cases/archive/old-loss-makes-incident-not-found.py and test/cases/archive/accepted-backup-makes-incident-not-found.py.

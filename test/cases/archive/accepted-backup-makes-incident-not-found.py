@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """As old-loss-makes-incident-not-found.py, but the loss is accepted after the packs were written, with a backup that
 has them all."""
 
