@@ -55,19 +55,6 @@ docs/configuration.md has every field. It never overwrites a cluster.`,
 func initOrRestore(
 	command *cobra.Command, descriptionPath, dir string, restore generations.Restore,
 ) (plan *config.Plan, err error) {
-	var source *generations.Source
-	if restore.Location != "" {
-		if source, err = generations.FindSource(command.Context(), restore); err != nil {
-			return nil, err
-		}
-	}
-	if plan, err = initCluster(command.Context(), descriptionPath, dir, source); err == nil && source != nil {
-		writeRestored(command.OutOrStdout(), source)
-	}
-	return plan, err
-}
-
-func initCluster(ctx context.Context, descriptionPath, dir string, source *generations.Source) (*config.Plan, error) {
 	var description config.Description
 	if err := config.ReadJSON(descriptionPath, &description); err != nil {
 		return nil, err
@@ -75,8 +62,38 @@ func initCluster(ctx context.Context, descriptionPath, dir string, source *gener
 	for i := range description.Services {
 		completeProxy(&description.Services[i])
 	}
+	ctx := command.Context()
+	if restore.Location == "" {
+		return initCluster(ctx, description, descriptionPath, dir, nil)
+	}
+	if restore.Interrupted, err = interruptedRestore(dir, description); err != nil {
+		return nil, err
+	}
+	source, err := generations.FindSource(ctx, restore)
+	if err != nil {
+		return nil, err
+	}
+	if plan = restore.Interrupted; plan == nil {
+		plan, err = initCluster(ctx, description, descriptionPath, dir, source)
+	} else if err = generations.Finish(ctx, plan, source); err == nil {
+		err = config.WriteClusterFile(dir, plan.ClusterFile(dir))
+	}
+	if err != nil {
+		return nil, err
+	}
+	writeRestored(command.OutOrStdout(), source)
+	return plan, os.Remove(unfinishedPath(dir))
+}
+
+func initCluster(
+	ctx context.Context, description config.Description, descriptionPath, dir string, source *generations.Source,
+) (*config.Plan, error) {
 	clusterFile := config.ClusterFilePath(dir)
 	if err := config.CheckAbsent(append(config.Outputs(dir), clusterFile)...); err != nil {
+		return nil, err
+	}
+	mark, err := unfinishedRestoreOf(description)
+	if err != nil {
 		return nil, err
 	}
 	plan, claimArchive, err := generations.Begin(ctx, description, source)
@@ -86,9 +103,14 @@ func initCluster(ctx context.Context, descriptionPath, dir string, source *gener
 	if err := plan.Write(dir); err != nil {
 		return nil, err
 	}
+	if source != nil {
+		if err := config.WriteJSON(unfinishedPath(dir), &mark); err != nil {
+			return nil, err
+		}
+	}
 	if err := claimArchive(); err != nil {
 		// No node has these keys yet, and leaving them would refuse the next try.
-		for _, path := range config.Outputs(dir) {
+		for _, path := range append([]string{unfinishedPath(dir)}, config.Outputs(dir)...) {
 			err = errors.Join(err, os.RemoveAll(path))
 		}
 		return nil, err

@@ -61,6 +61,10 @@ If the release has no keys yet, make a new cluster as "rootfence init" does. See
 	addRestoreFlags(command, &restore)
 	requireFlags(command, "description", "dir")
 	initWithEdges := func(_ context.Context, dir string) (*config.Plan, error) {
+		// A plan that is read back lacks what a restore inherits, so the second Write below would drop that.
+		if err := config.CheckAbsent(unfinishedPath(dir)); err != nil {
+			return nil, err
+		}
 		plan, err := initOrRestore(command, *description, dir, restore)
 		if err != nil {
 			return nil, err

@@ -72,7 +72,7 @@ func chooses(t *testing.T, when, want string, older bool, places ...place) {
 	var candidates []*candidate
 	for _, p := range places {
 		c := &candidate{location: p.dir}
-		if c.failure = c.look(p.store); c.failure == nil {
+		if c.failure = c.look(p.store, nil); c.failure == nil {
 			c.source = &Source{Point: c.newest}
 		}
 		candidates = append(candidates, c)

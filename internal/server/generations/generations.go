@@ -16,6 +16,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -133,7 +134,10 @@ const reclaimAdvice = "`rootfence archive set` writes it again"
 
 var errNoArchive = errors.New("there is no archive there; give the directory or URL that holds generation-1")
 
-func newestGeneration(store archive.Store) (newest uint32, err error) {
+func newestGeneration(store archive.Store) (uint32, error) { return newestBeside(store, nil) }
+
+// newestBeside passes over the folders that only an interrupted restore has claimed. Its plan may be nil.
+func newestBeside(store archive.Store, interrupted *config.Plan) (newest uint32, err error) {
 	names, err := store.List("")
 	if err != nil {
 		return 0, fmt.Errorf("the archive cannot be read: %w", err)
@@ -144,9 +148,14 @@ func newestGeneration(store archive.Store) (newest uint32, err error) {
 			continue
 		}
 		// A claim that failed may have left an empty folder.
-		if inside, err := store.List(archive.GenerationFolder(generation)); err != nil {
+		inside, err := store.List(archive.GenerationFolder(generation))
+		isOwn := false
+		if err == nil && interrupted != nil && slices.Equal(inside, []string{recordFile}) {
+			isOwn, err = folder{store, generation}.belongsTo(interrupted)
+		}
+		if err != nil {
 			return 0, fmt.Errorf("the archive cannot be read: %w", err)
-		} else if len(inside) > 0 {
+		} else if len(inside) > 0 && !isOwn {
 			newest = generation
 		}
 	}
@@ -154,6 +163,11 @@ func newestGeneration(store archive.Store) (newest uint32, err error) {
 		return 0, errNoArchive
 	}
 	return newest, nil
+}
+
+func (f folder) belongsTo(plan *config.Plan) (bool, error) {
+	r, err := f.record()
+	return err == nil && r.Cluster == plan.Map.ClusterId, unlessLoss(err)
 }
 
 // Claim gives a cluster its folder in the archive. From is nil unless the cluster is being restored. In that

@@ -48,7 +48,7 @@ func FindSource(ctx context.Context, r Restore) (_ *Source, err error) {
 			return nil, err
 		}
 		c := &candidate{location: setting.Location}
-		if c.failure = c.look(store); c.failure == nil {
+		if c.failure = c.look(store, r.Interrupted); c.failure == nil {
 			c.source, c.failure = findSource(store, pinned, r)
 		}
 		places = append(places, c)
@@ -68,8 +68,8 @@ func (r Restore) hasOldPlace(from string) bool {
 	})
 }
 
-func (c *candidate) look(store archive.Store) (err error) {
-	if c.generation, err = newestGeneration(store); err != nil {
+func (c *candidate) look(store archive.Store, interrupted *config.Plan) (err error) {
+	if c.generation, err = newestBeside(store, interrupted); err != nil {
 		return err
 	}
 	f := folder{store, c.generation}

@@ -43,6 +43,8 @@ type Restore struct {
 	Older bool
 	// WithoutClaim is the operator's word that no old node can use the lost cluster's own archive again.
 	WithoutClaim bool
+	// Interrupted is the plan that an earlier run has written and not finished, or nil. Its claims are passed over.
+	Interrupted *config.Plan
 }
 
 // Source is what an archive offers a new generation. All of its batches have been read.
@@ -93,7 +95,7 @@ const olderAdvice = "add --older-point to restore what is whole, and lose the hi
 // findSource reads and checks the newest restore point of one place.
 func findSource(store archive.Store, pinned *certificate.Trust, r Restore) (*Source, error) {
 	older := r.Older
-	newest, err := newestGeneration(store)
+	newest, err := newestBeside(store, r.Interrupted)
 	if err != nil {
 		return nil, err
 	}
@@ -351,31 +353,63 @@ func Begin(ctx context.Context, d config.Description, source *Source) (*config.P
 		if err != nil {
 			return nil, nil, err
 		}
-		if err = source.checkOldNodes(ctx); err == nil {
-			err = source.checkOwnPlace()
-		}
-		if err != nil {
-			return nil, nil, fmt.Errorf("nothing was restored or changed: %w", err)
+		if err := source.checkTakeover(ctx); err != nil {
+			return nil, nil, err
 		}
 		if err := source.copyIfMoved(ctx, d.Archive.Location); err != nil {
 			return nil, nil, err
 		}
 	}
-	claim := func() error {
-		if d.Archive == nil {
-			return nil
-		}
-		store, err := objectstore.Open(ctx, d.Archive.Location)
-		if err == nil && source != nil {
-			err = source.claimOwnPlace(ctx, plan, from)
-		}
-		if err == nil {
-			err = Claim(store, plan, from)
-		}
-		if err == nil && source != nil && !source.Rehearsal {
-			source.claimOthers(ctx, plan, from)
-		}
+	return plan, func() error { return claimFor(ctx, plan, d.Archive, source, from) }, err
+}
+
+// claimFor claims the new cluster's archive, which may be nil, and the places of a restore's source.
+func claimFor(ctx context.Context, plan *config.Plan, own *config.Archive, source *Source, from *Origin) error {
+	if own == nil {
+		return nil
+	}
+	store, err := objectstore.Open(ctx, own.Location)
+	if err == nil && source != nil {
+		err = source.claimOwnPlace(ctx, plan, from)
+	}
+	if err == nil {
+		err = Claim(store, plan, from)
+	}
+	if err == nil && source != nil && !source.Rehearsal {
+		source.claimOthers(ctx, plan, from)
+	}
+	return err
+}
+
+// Finish makes the claims of a restore that was interrupted after it had written its plan. It repeats Begin's checks,
+// since the old nodes may have been started meanwhile.
+func Finish(ctx context.Context, plan *config.Plan, source *Source) error {
+	origin, err := savedOrigin(plan)
+	if err != nil {
 		return err
 	}
-	return plan, claim, err
+	if err := source.goTo(plan.Description.Archive.Location); err != nil {
+		return err
+	}
+	from := originOf(origin)
+	if from.Cluster != source.Map.ClusterId || from.Point != source.Number ||
+		from.KnownUntilMs != source.KnownUntilMs() || origin.TookOver == source.rehearses() {
+		return errors.New("an interrupted restore began this directory, from another restore point or with other " +
+			"flags; repeat its command, or choose an empty directory")
+	}
+	if err := source.checkTakeover(ctx); err != nil {
+		return err
+	}
+	return claimFor(ctx, plan, plan.Description.Archive, source, from)
+}
+
+func (s *Source) checkTakeover(ctx context.Context) error {
+	err := s.checkOldNodes(ctx)
+	if err == nil {
+		err = s.checkOwnPlace()
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was restored or changed: %w", err)
+	}
+	return nil
 }

@@ -1,6 +1,6 @@
 # A restore that is killed after its claim cannot be finished or repeated
 
-Status: open.
+Status: fixed.
 
 **Found by** a tester of the operator's tools, who killed `init --restore-from` just before it wrote cluster.json.
 The directory then has the nodes' files and no cluster.json, and the restore has not printed its time, its gaps or its commands. The same command is refused, and so is a restore into another directory.
@@ -11,4 +11,12 @@ docs/operating.md says that every command is safe to run again after an interrup
 
 Release 0.6.0 has it too.
 
-**Test.** [The case](../../../test/cases/archive/killed-restore-leaves-no-cluster-file.py).
+**Fix.** A restore writes unfinished-restore.json once the nodes' files are whole, before any claim, and removes it after it has printed its report. A repeat that finds the file passes over the folders that hold nothing but its own claim.
+It requires the same description, restore point and kind of restore, asks the old nodes again, and then makes the claims and writes cluster.json. Another directory is still refused after the claim, since the first has the cluster's keys.
+`kubernetes keep` does not resume, because it writes the nodes' files a second time, and a saved plan lacks the inherited suspensions.
+
+**Rejected.** Writing cluster.json before the claim would leave a directory that looks finished while the old nodes can still start.
+
+**Cost.** One more small file is written during a restore.
+
+**Tests.** [The case](../../../test/cases/archive/killed-restore-leaves-no-cluster-file.py) and [one that starts the cluster](../../../test/cases/archive/finished-restore-serves.py).

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A restore is killed just before it writes cluster.json. The same command must finish it, or else a restore into
 another directory must work. --control kills it before it writes anything."""
 
@@ -19,6 +19,8 @@ def main(folder):
     said = []
     for place in (out, folder + "/elsewhere"):
         code, _, err = cli(*command, place)
+        if code == 0 and not os.path.exists(place + "/cluster.json"):
+            return True, "the restore exits 0, and there is no cluster.json"
         if code == 0:
             return False, f"the restore into {os.path.basename(place)} works"
         said.append(err.strip())
