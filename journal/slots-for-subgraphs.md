@@ -19,7 +19,7 @@ The record is an empty entry in the checkpoint's `versions_seen`. A checkpointer
 
 - A subgraph with checkpoints reads each of its task's stored slots once. It also reads one or two empty ones, and four more in a retry or a resumption. This was not measured.
 - The Python adapter wraps `PregelLoop._first`. The one for JavaScript gives LangGraph a proxy of the checkpointer.
-- A delegate must have the same name in a resumption. Under another name it already had other keys, and now its subgraph is [refused or begins anew](bugs/adapters/renamed-delegate-restarts-subgraph.md).
+- A delegate must have the same name in a resumption. Under another name it already had other keys, and now its subgraph also [begins anew](bugs/adapters/renamed-delegate-restarts-subgraph.md).
 - An agent with `checkpointer: false` in a node's second delegate has another carrier's name than in 0.6.0.
 
 **Tests.** `test/cases/run subgraph named-delegate upgrade`.

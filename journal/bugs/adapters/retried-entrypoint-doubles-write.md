@@ -11,4 +11,4 @@ Resetting LangGraph's count was rejected, since it would hand the retry its task
 
 **Cost.** The adapter repeats LangGraph's hash of a task's id. It wraps the call of a task in Python, and `RunnableSequence.invoke` in JavaScript.
 
-**Test.** `test/cases/adapters/retried-entrypoint-doubles-write.py`. `retried-callers-task-waits-and-resumes.py` fails if the hash differs from LangGraph's.
+**Test.** `test/cases/adapters/retried-entrypoint-doubles-write.py`. `retried-callers-other-task-resumes.py` fails if the hash differs from LangGraph's.

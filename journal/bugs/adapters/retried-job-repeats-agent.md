@@ -8,11 +8,12 @@ It was a known issue, which a tester of the adapters reproduced. Both a BullMQ j
 
 **Fix.** A graph without a checkpointer names its tasks by position. In a job, an agent that begins anew numbers its writes in order. See [the account](../../what-survives-a-retry.md).
 
-A retry that gave a thread with a checkpointer its input again took a new turn, with new keys. A job's first invocation of a thread now marks the checkpoints with a digest of the job and the input, and a retry that meets its own mark resumes that turn.
-If the thread has been invoked since, a resumption could answer the wrong question, and at a breakpoint it would pass for an approval. Those calls get `INVALID`. `retried-job-restarts-saved-thread.py` shows the resumption, and `retried-job-passes-breakpoint.py` the refusals.
+**Open.** A retry that gives a thread with a checkpointer an input again takes a new turn, with new keys. `retried-job-restarts-saved-thread.py` shows that.
 
-**Open.** A retry with another input still takes a new turn, since it looks like a job that has saved its progress. So does one that comes after another job's turn. `retry-with-other-input-takes-new-turn.py` shows the first.
+**Failed attempt.** A job's first invocation of a thread marked the checkpoints with a digest of the job and the input. A retry that met its own mark resumed that turn, or got `INVALID` if the thread had been invoked since or waited at a breakpoint.
+But the same input does not say that the job wants the same answer. [A job that polled](polling-job-gets-its-first-answer.md) never looked again, [one that streamed](retried-job-streams-nothing.md) sent an empty reply, and [one with two turns](retried-job-of-two-turns-fails.md) could not be retried. All three work on 0.6.0, so the change was undone.
+Limiting it to turns that have written was not built. Such a turn's stream would still be empty, and a crash can come between a write and its mark.
 
-**Cost.** If the model wants another write at a used place, the job fails with `KEY_REUSED`. A resumed turn keeps its saved answers, also a bad one. A job that has invoked a graph with a checkpointer waits in its worker through a suspension.
+**Cost.** If the model wants another write at a used place, the job fails with `KEY_REUSED`.
 
 **Test.** `test/cases/adapters/retried-job-repeats-agent.py`.

@@ -7,7 +7,7 @@ const prefix = "__rootfence_";
 const editorsKey = "rootfence_as_nodes";
 
 /** By kind, the words of a mark. A checkpoint has one mark of each kind. */
-export type Marks = Record<string, (string | number)[]>;
+type Marks = Record<string, (string | number)[]>;
 
 /** Returns the words of the mark of this kind, if there is one. The SDKs of 0.6.0 made none. */
 export function markOf({ versions_seen }: Checkpoint, kind: string): string[] {

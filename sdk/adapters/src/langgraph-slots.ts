@@ -1,21 +1,13 @@
 // Says which checkpoints belong to which of a task's subgraphs.
 // LangGraph numbers subgraphs as they arrive, and a retry or a resumption may skip or reorder them. So each number is
 // a slot with an owner, which its checkpoints record. An owner's first slot gives it its names for good.
-import { setTimeout as sleep } from "node:timers/promises";
-import { inspect, isDeepStrictEqual } from "node:util";
+import { isDeepStrictEqual } from "node:util";
 import { BaseMessage } from "@langchain/core/messages";
 import type { Checkpoint } from "@langchain/langgraph";
-import { RootfenceError } from "rootfence";
 import { markOf } from "./langgraph-marks.js";
 
 /** A graph that died before its first checkpoint leaves an empty slot, so a resumption looks past this many. */
 export const maxGap = 4;
-/** Parallel delegates race, so a new one waits this long for those that had begun. */
-const siblingsPatienceMs = 10_000;
-const pauseMs = 50;
-const renamed =
-  "this node began this subgraph under another delegate; " +
-  "when you resume a node, give its delegates the same names, and run those that had begun before any new one";
 
 export interface Slot {
   readonly number: number;
@@ -27,8 +19,6 @@ export interface Slot {
   input?: unknown;
   /** Whether it may have used keys or names that a new beginning would not get again. */
   hasActed: boolean;
-  /** If a delegate has started its graph, a digest of that graph's nodes and input. */
-  signature?: string;
   /** The id of the checkpoint with which it was loaded. Later ones sort higher. */
   checkpoint?: string;
 }
@@ -52,31 +42,11 @@ export class Slots {
       const saved = this.#slots.has(number) ? undefined : await read(number);
       const [owner, first = number] = saved ? markOf(saved, "graph") : [];
       if (saved && !this.#slots.has(number) && (owner ?? "").startsWith(turn)) {
-        const stored = { checkpoint: saved.id, signature: markOf(saved, "signature").join("") };
-        this.#slots.set(number, { number, owner, first: Number(first), state: "stored", hasActed: true, ...stored });
+        const checkpoint = saved.id;
+        this.#slots.set(number, { number, owner, first: Number(first), state: "stored", hasActed: true, checkpoint });
       }
       if (this.#slots.has(number)) last = Math.max(last, number + 1 + gap);
     }
-  }
-
-  /** A new delegate may be a renamed one, whose graph must not begin again. Only the old name's return tells. */
-  async awaitSiblings(owner: string, mayBeOwn: (other: Slot) => Promise<boolean>, signal?: AbortSignal): Promise<void> {
-    const deadline = performance.now() + siblingsPatienceMs;
-    for (const other of this.#passedOver(owner)) {
-      if (!(await mayBeOwn(other))) continue;
-      while (this.#passedOver(owner).includes(other)) {
-        if (performance.now() > deadline) throw new RootfenceError("INVALID", renamed);
-        await sleep(pauseMs, undefined, { signal });
-      }
-    }
-  }
-
-  /** If the owner is new, returns the stored slots of others that come after all that have been taken again. */
-  #passedOver(owner: string): Slot[] {
-    const slots = [...this.#slots.values()];
-    if (slots.some((slot) => slot.owner === owner)) return [];
-    const reached = this.#latest((slot) => this.#taken.has(slot.owner ?? ""))?.number ?? -1;
-    return slots.filter((slot) => slot.owner && slot.number > reached);
   }
 
   /** Returns the owner's latest slot. Those without an owner go by the order of arrival. */
@@ -120,11 +90,6 @@ export class Slots {
 /** LangGraph begins a retry's subgraph anew, which is safe only if that can repeat nothing. */
 function mustResume({ state, hasActed, input }: Slot, given: unknown): boolean {
   return (state === "running" || (state === "failed" && hasActed)) && isDeepStrictEqual(input, given);
-}
-
-/** Returns the text of a snapshot, which another process can compare. */
-export function textOf(copy: unknown): string {
-  return inspect(copy, { depth: 8, maxArrayLength: null, maxStringLength: null });
 }
 
 /** Returns a copy to compare. LangGraph gives an input's messages random ids, in place. */

@@ -15,9 +15,8 @@ import { Pregel } from "@langchain/langgraph/pregel";
 import { ambient, current, maxHeldBack, RootfenceError, type Work } from "rootfence";
 import { Calls } from "./langgraph-calls.js";
 import { firstIds, hasUpdate, idsOf, idsToRepeat, isEdit, nextStep, positionOf } from "./langgraph-history.js";
-import { editingAs, isEditedAs, type Marks, marking, markOf } from "./langgraph-marks.js";
-import { maxGap, type Slot, Slots, snapshot, textOf } from "./langgraph-slots.js";
-import { Turn } from "./langgraph-turns.js";
+import { editingAs, isEditedAs, marking, markOf } from "./langgraph-marks.js";
+import { maxGap, type Slot, Slots, snapshot } from "./langgraph-slots.js";
 import { Wrappers } from "./langgraph-wrappers.js";
 import { within } from "./within.js";
 
@@ -181,7 +180,7 @@ export class Graph {
     compiled: Compiled,
     input: unknown,
     options: Options,
-    begin: (input: unknown, options: Options) => AsyncIterable<unknown>,
+    begin: (options: Options) => AsyncIterable<unknown>,
   ) {
     const config = mergeConfigs(getConfig(), compiled.config, options);
     const { checkpoint_id, checkpoint_map, __pregel_scratchpad, __pregel_resuming } = config.configurable ?? {};
@@ -190,7 +189,7 @@ export class Graph {
     const graph = new Graph(compiled, config, start);
     const isRetried =
       start && graph.isSaved && (await graph.#takeSlot(compiled, start, snapshot(input), __pregel_resuming));
-    const { number: subgraphCounter = start?.arrival ?? 0, owner = "", first = 0, signature } = graph.#slot ?? {};
+    const { number: subgraphCounter = start?.arrival ?? 0, owner = "", first = 0 } = graph.#slot ?? {};
     const namespace = parent ? graph.#namespaceUnder(parent, subgraphCounter) : "";
     // Under a task of a graph that began outside the run, the thread's state is that graph's.
     const isReadable = graph.isSaved && graph.#thread !== undefined && (parent || !__pregel_scratchpad);
@@ -199,12 +198,7 @@ export class Graph {
       await graph.#readEdits(compiled, input, namespace, checkpoint_id ?? checkpoint_map?.[namespace]);
 
     const holdsRun = isReadable && !parent;
-    const turn = holdsRun && !checkpoint_id ? await graph.#takeTurn(compiled, input, options) : { input, marks: {} };
-    const mark = {
-      ...turn.marks,
-      ...(signature && { signature: [signature] }),
-      graph: graph.#slot ? [owner, first] : ["top", 0],
-    };
+    const mark = { graph: graph.#slot ? [owner, first] : ["top", 0] };
     const saver = graph.isSaved && {
       __pregel_checkpointer: marking(graph.#saver as BaseCheckpointSaver, mark),
     };
@@ -236,7 +230,7 @@ export class Graph {
     if (holdsRun) graph.#caller.setResumable(String(graph.#thread), true);
     let state: Slot["state"] = "failed";
     try {
-      yield* within((call) => ambient.run(() => graph.#locate(), call), begin(turn.input, own));
+      yield* within((call) => ambient.run(() => graph.#locate(), call), begin(own));
       state = "ended";
     } finally {
       if (graph.#slot) graph.#slot.state = state;
@@ -248,15 +242,6 @@ export class Graph {
     }
   }
 
-  /** Returns the outermost graph's input, which is null if a job's retry resumes the turn that it has asked for. */
-  async #takeTurn(compiled: Compiled, input: unknown, options: Options): Promise<{ input: unknown; marks: Marks }> {
-    const turn = new Turn(this.#caller, String(this.#thread), input);
-    const saved = (await this.#saved(""))?.checkpoint;
-    const pauses = [options, compiled].some((from) => from.interruptBefore?.length || from.interruptAfter?.length);
-    const isAtBreakpoint = pauses && (await this.#state(compiled, "")).tasks.length > 0;
-    return { input: turn.isRepeat(saved, isAtBreakpoint) ? null : input, marks: turn.markAfter(saved) };
-  }
-
   /** Finds the checkpoints and the names of a subgraph. It returns whether a retry resumes them. */
   async #takeSlot(compiled: Compiled, start: Start, input: unknown, isResuming: boolean): Promise<boolean> {
     const { task, arrival } = start;
@@ -266,14 +251,9 @@ export class Graph {
     const under = (names: string[]) => async (number: number) =>
       (await this.#saved(numbered(names, number).join("|")))?.checkpoint;
     await slots.load(under([this.#namespaceUnder(task, 0)]), arrival, isResuming ? maxGap : 0, turn);
-    const signature = this.#caller.isDelegate ? hash(`${Object.keys(compiled.nodes)} ${textOf(input)}`) : "";
-    const mayBeOwn = async (other: Slot) =>
-      other.signature === signature ||
-      (await this.#state(compiled, this.#namespaceUnder(task, other.number))).tasks.length > 0;
-    if (signature) await slots.awaitSiblings(owner, mayBeOwn, this.#signal);
     // A graph with turns finds those of earlier tasks by LangGraph's own number.
     const { slot, isRetried } = slots.take(owner, arrival, this.#hasTurns ? arrival : 0, input);
-    this.#slot = Object.assign(slot, { signature });
+    this.#slot = slot;
     this.#isEdited ||= slot.first !== slot.number;
     slot.hasActed ||= this.#hasTurns;
     if (this.#hasTurns) return isRetried;
@@ -452,7 +432,7 @@ function numbered(names: string[], number: number): string[] {
 const plain = Pregel.prototype._streamIterator;
 Pregel.prototype._streamIterator = function (input, options) {
   if (!ambient.getStore()) return plain.call(this, input, options);
-  return Graph.stream(this, input, options ?? {}, (input, own) => plain.call(this, input, own));
+  return Graph.stream(this, input, options ?? {}, (own) => plain.call(this, input, own));
 };
 
 // Every task is such a sequence, and no callback gets its config.

@@ -38,8 +38,6 @@ export class Work {
   isEdited = false;
   /** For adapters: the step and the delegates that lead to it from a framework's task. */
   scope: string[] = [];
-  /** For adapters. */
-  isDelegate = false;
   readonly #settings: Settings;
   readonly #branch: Branch;
   #check: Work | undefined;
@@ -105,7 +103,6 @@ export class Work {
     const branch = this.#branch.child({ services, allow, name: this.places.name(name, ordinal), kind: "task" });
     const work = this.#derived(branch);
     work.scope = [...this.scope, `${name} ${ordinal}`];
-    work.isDelegate = true;
     work.places.follow(this.places, name);
     return branch.complete(() => work.run(body)).finally(() => work.places.handOver(branch.path));
   }
@@ -189,14 +186,6 @@ export class Work {
   /** Finishes the carrier of a job that its queue has dropped. A retry may queue it, so the mark is held back. */
   dropJob(sealed: string): Promise<void> {
     return new Branch(this.#branch.tree, this.#settings.seals.open(sealed)).holdBack();
-  }
-
-  /** In a job, returns an id that this step has for this input in every attempt. */
-  idInJob(input: () => string): string | undefined {
-    const { tree, path } = this.#branch;
-    // A job that began again would give its inputs again.
-    tree.whenSuspended = "wait";
-    return tree.top ? undefined : digest(...path, this.places.step, input());
   }
 
   /** Says whether a graph's thread can go on later. A run is not finished meanwhile, but a job never comes back. */

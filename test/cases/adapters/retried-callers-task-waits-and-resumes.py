@@ -1,4 +1,4 @@
-# mark: fixed
+# mark: open
 """A task of the functional API calls two equal tasks, fails, and is retried. Then its third task orders, and waits.
 The resumption counts the calls from the start again.
 
@@ -15,11 +15,10 @@ import { control, inRun, main, order } from "./shared.mjs";
 const failures = control ? [] : [new Error("a failure")];
 const pay = task("pay", fencedNode(async (item) => (await order(item), item === "milk" && interrupt("right?"))));
 const buy = task("buy", (item) => pay(item));
-const confirm = task("confirm", (item) => pay(item));
 const shop = task({ name: "shop", retry: { initialInterval: 1, jitter: false } }, async () => {
   for (const item of ["tea", "tea"]) await buy(item);
   if (failures.length) throw failures.pop();
-  return confirm("milk");
+  return buy("milk");
 });
 const flow = entrypoint({ name: "flow", checkpointer: new MemorySaver() }, () => shop());
 const invoke = (input) => inRun(() => flow.invoke(input, { configurable: { thread_id: "t" } }));
@@ -46,17 +45,13 @@ async def pay(item):
 async def buy(item):
     return await pay(item)
 
-@task
-async def confirm(item):
-    return await pay(item)
-
 @entrypoint(checkpointer=InMemorySaver(), retry_policy=RetryPolicy(initial_interval=0.001, jitter=False))
 async def flow(_):
     for item in ("tea", "tea"):
         await buy(item)
     if failures:
         raise failures.pop()
-    return await confirm("milk")
+    return await buy("milk")
 
 async def whole():
     for input in ({}, Command(resume="yes")):

@@ -1,4 +1,4 @@
-# mark: fixed
+# mark: open
 """A task's graph has a checkpointer, and the task's retry gives the thread its input again. The control resumes it."""
 
 from rig import main

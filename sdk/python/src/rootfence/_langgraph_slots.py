@@ -16,12 +16,6 @@ from pydantic import BaseModel
 
 from ._langgraph_marks import mark_of
 
-SIBLINGS_PATIENCE = 10.0
-"""Parallel delegates race, so a new one waits this many seconds for those that had begun."""
-RENAMED = (
-    "this node began this subgraph under another delegate; "
-    "when you resume a node, give its delegates the same names, and run those that had begun before any new one"
-)
 MAX_GAP = 4
 """A graph that died before its first checkpoint leaves an empty slot, so a resumption looks past this many."""
 
@@ -37,8 +31,6 @@ class Slot:
     has_acted: bool
     """Whether it may have used keys or names that a new beginning would not get again."""
     input: object = None
-    signature: str = ""
-    """If a delegate has started its graph, a digest of that graph's nodes and input."""
     recency: tuple[int, str] = (0, "")
     """When this invocation last took it, or else its checkpoint's id. An edit makes an earlier slot the latest."""
 
@@ -71,19 +63,9 @@ class Slots:
         """All tasks of a node share the slots of graphs with turns. The owners of this task begin with `turn`."""
         owner, first = mark_of(saved, "graph") or (None, number)
         slot = Slot(number, owner, int(first), "stored", has_acted=True, recency=(0, saved["id"]))
-        slot.signature = "".join(mark_of(saved, "signature"))
         if (owner or "").startswith(turn):
             with self._lock:
                 self._slots.setdefault(number, slot)
-
-    def passed_over(self, owner: str) -> list[Slot]:
-        """If the owner is new, return the stored slots of others that come after all that have been taken again."""
-        with self._lock:
-            taken = {slot.owner for slot in self._slots.values() if slot.state != "stored"}
-            reached = max((number for number, slot in self._slots.items() if slot.owner in taken), default=-1)
-            if any(slot.owner == owner for slot in self._slots.values()):
-                return []
-            return [slot for number, slot in self._slots.items() if slot.owner and number > reached]
 
     def find(self, owner: str, arrival: int) -> Slot | None:
         """Return the owner's latest slot. Those without an owner go by the order of arrival."""

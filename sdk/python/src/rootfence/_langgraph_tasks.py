@@ -4,11 +4,9 @@ LangGraph has no hook at the start of a graph or a tool, so importing this wraps
 they do as before.
 """
 
-import asyncio
 import dataclasses
 import functools
 import itertools
-import time
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Generator, Iterator
 from contextlib import AbstractContextManager, aclosing, closing, contextmanager, suppress
@@ -31,21 +29,18 @@ from ._errors import Error
 from ._langgraph_calls import Calls
 from ._langgraph_history import first_ids, has_update, ids_of, ids_to_repeat, is_edit, next_step, position_of
 from ._langgraph_marks import mark, mark_of
-from ._langgraph_slots import MAX_GAP, RENAMED, SIBLINGS_PATIENCE, Slot, Slots, snapshot
-from ._langgraph_turns import Turn
+from ._langgraph_slots import MAX_GAP, Slot, Slots, snapshot
 from ._langgraph_wrappers import Wrappers
 from ._places import digest
 from ._threads import in_thread
 from ._work import Work
 
 _Compiled = Pregel[Any, Any, Any, Any]
-_Read = tuple[Literal["state", "tuple", "pause"], RunnableConfig]
+_Read = tuple[Literal["state", "tuple"], RunnableConfig]
 _Reads = Generator[_Read, Any, None]
 """It yields what it needs from the checkpointer, so that it serves both `stream` and `astream`."""
 MODEL_STEP = ("rootfence", "model")
-_BREAKPOINTS = ("interrupt_before", "interrupt_after")
 _GRAPH = "__rootfence_graph"
-_PAUSE = 0.05
 _RESUMING = "__pregel_resuming"
 _SAVER = "__pregel_checkpointer"
 _SCRATCHPAD = "__pregel_scratchpad"
@@ -126,7 +121,7 @@ class Graph:
         settings, parent, own = config["configurable"], _task_of(config), compiled.checkpointer
         self._owner, names = parent.name_graph(caller) if parent else ("", [])
         self._parent, self._arrival = parent, next(parent.arrivals) if parent else 0
-        self._input = snapshot(input) if parent else None
+        self._given, self._input = input, snapshot(input) if parent else None
         self.slot: Slot | None = None
         # The agents that have answered under the outermost graph, oldest first.
         self._answered: deque[Branch] = parent.graph._answered if parent else deque()
@@ -170,9 +165,6 @@ class Graph:
         self._is_readable = self.is_saved and self.thread is not None and bool(parent or _SCRATCHPAD not in settings)
         self.end = self._at("") if self._is_readable and not parent else None
         """The state that says, after the invocation, whether the thread can go on."""
-        self.turn = Turn(caller, str(self.thread), input) if self.end and not settings.get("checkpoint_id") else None
-        self.input = input
-        """It is None if a job's retry resumes the turn that it has asked for."""
 
         # A task's id comes from its checkpoint. If a crash lost that, the task would run again with other keys.
         settings = settings | {_GRAPH: self, "__pregel_durability": "sync" if self.is_saved else "async"}
@@ -187,16 +179,11 @@ class Graph:
         overruled = ("durability", "checkpoint_during") if self.is_saved else ()
         return {name: value for name, value in given.items() if name not in overruled}
 
-    def prepare(self, options: dict[str, Any]) -> _Reads:
+    def prepare(self) -> _Reads:
         """Find the graph's checkpoints and names, before it begins."""
         settings, namespace = self.config["configurable"], ""
         if not self._is_readable:
             return
-        if self.turn and self.end and self.turn.may_repeat and (saved := (yield "tuple", self.end)):
-            pauses = any(options.get(name) or getattr(self.reader, f"{name}_nodes") for name in _BREAKPOINTS)
-            is_at_breakpoint = pauses and bool((yield "state", self.end).tasks)
-            if self.turn.is_repeat(saved.checkpoint, is_at_breakpoint=is_at_breakpoint):
-                self.input = None
         if self._parent:
             above = recast_checkpoint_ns(self._parent.namespace) if self.has_turns else self._parent.namespace
             yield from self._take_slot(self._parent, above, settings)
@@ -214,15 +201,12 @@ class Graph:
         turn = digest(*task.place) if self.has_turns else ""
         self._owner = turn + self._owner
         yield from self._load(task.slots, [above], MAX_GAP if settings.get(_RESUMING) else 0, turn)
-        signature = digest(*self.reader.nodes, repr(self._input)) if self.caller.is_delegate else ""
-        if signature:
-            yield from self._await_siblings(task.slots, above, signature)
         # A graph with turns finds those of earlier tasks by LangGraph's own number.
         lowest = self._arrival if self.has_turns else 0
         slot, is_retried = task.slots.take(self._owner, self._arrival, lowest, self._input)
         if is_retried:
             settings[_RESUMING] = True
-        self.slot, slot.signature = slot, signature
+        self.slot = slot
         self.slots.append(slot)
         self._is_edited |= slot.first != slot.number
         names = task.place[1:]
@@ -238,17 +222,6 @@ class Graph:
             own = yield from self._history(_numbered(names, slot.number))
             self._to_repeat = ids_to_repeat(own, (yield from self._history(_numbered(names, retry.number))))
 
-    def _await_siblings(self, slots: Slots, above: str, signature: str) -> _Reads:
-        """A new delegate may be a renamed one, whose graph must not begin again. Only the old name's return tells."""
-        deadline = time.monotonic() + SIBLINGS_PATIENCE
-        for other in slots.passed_over(self._owner):
-            at = self._at("|".join(_numbered([above], other.number)))
-            may_be_own = other.signature == signature or (yield "state", at).tasks
-            while may_be_own and other in slots.passed_over(self._owner):
-                if time.monotonic() > deadline:
-                    raise Error("INVALID", RENAMED)
-                yield "pause", at
-
     def _load(self, slots: Slots, names: list[str], gap: int, turn: str = "") -> _Reads:
         for number in slots.unread(self._arrival, gap):
             if saved := (yield "tuple", self._at("|".join(_numbered(names, number)))):
@@ -260,7 +233,7 @@ class Graph:
         if state.tasks and (saved := (yield "tuple", latest)):
             if not mark_of(saved.checkpoint, "graph"):
                 self.old_tasks = {task.id for task in state.tasks}
-            if has_update(self.input, saved):
+            if has_update(self._given, saved):
                 self._updated = {task.id for task in state.tasks}
         step = next_step(state)
         waiting = ids_of(state, step)
@@ -428,18 +401,14 @@ def _stream(self: _Compiled, input: object, config: RunnableConfig | None = None
         yield from _plain["stream"](self, input, config, **options)
         return
     graph = Graph(caller, self, input, config)
-    reads = graph.prepare(options)
+    reads = graph.prepare()
     with suppress(StopIteration):
         what, at = next(reads)
         while True:
-            if what == "pause":
-                time.sleep(_PAUSE)
-                what, at = next(reads)
-            else:
-                what, at = reads.send(graph.reader.get_state(at) if what == "state" else graph.saver.get_tuple(at))
+            what, at = reads.send(graph.reader.get_state(at) if what == "state" else graph.saver.get_tuple(at))
     graph.set_resumable(True)
     try:
-        with closing(_plain["stream"](self, graph.input, graph.config, **graph.options(options))) as chunks:
+        with closing(_plain["stream"](self, input, graph.config, **graph.options(options))) as chunks:
             for chunk in chunks:
                 graph.set_paused(True)
                 yield chunk
@@ -457,14 +426,14 @@ async def _astream(
 ) -> AsyncIterator[object]:
     caller = entered_work()
     if graph := caller and Graph(caller, self, input, config):
-        reads = graph.prepare(options)
+        reads = graph.prepare()
         with suppress(StopIteration):
             what, at = next(reads)
             while True:
                 read = graph.reader.aget_state if what == "state" else graph.saver.aget_tuple
-                what, at = reads.send(await (asyncio.sleep(_PAUSE) if what == "pause" else read(at)))
+                what, at = reads.send(await read(at))
         graph.set_resumable(True)
-        input, config, options = graph.input, graph.config, graph.options(options)
+        config, options = graph.config, graph.options(options)
     try:
         async with aclosing(_plain["astream"](self, input, config, **options)) as chunks:
             async for chunk in chunks:
@@ -486,10 +455,6 @@ async def _astream(
 def _first(self: PregelLoop, **options: Any) -> Any:
     if graph := self.config.get("configurable", {}).get(_GRAPH):
         mark(self.checkpoint, "graph", *((graph.slot.owner, graph.slot.first) if graph.slot else ("top", 0)))
-        if graph.slot and graph.slot.signature:
-            mark(self.checkpoint, "signature", graph.slot.signature)
-        if graph.turn and (words := graph.turn.mark_after(self.checkpoint)):
-            mark(self.checkpoint, "turn", *words)
     return _plain["_first"](self, **options)
 
 

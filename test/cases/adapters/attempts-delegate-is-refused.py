@@ -1,0 +1,91 @@
+# mark: fixed
+"""A job's node starts its subgraph in a delegate whose name has the attempt's number, as the guide of queues advises.
+The subgraph fails once before any write, and the job's retry resumes the thread.
+
+With --control the name has no number.
+"""
+
+from rig import main
+
+JAVASCRIPT = """
+import { Annotation, MemorySaver, START, StateGraph } from "@langchain/langgraph";
+import { Queue, Worker } from "bullmq";
+import { current } from "rootfence";
+import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
+import { fencedNode } from "rootfence/langgraph";
+import { connection, control, inRun, main, order, runs } from "./shared.mjs";
+
+const State = Annotation.Root({ text: Annotation() });
+const graphOf = (node) => new StateGraph(State).addNode("node", fencedNode(node)).addEdge(START, "node");
+const config = { configurable: { thread_id: "1" } };
+let attempt;
+const buyer = graphOf(async () => {
+  if (!attempt) throw new Error("the model is away");
+  return { text: await order("tea") };
+}).compile();
+const shop = (state) => current().delegate(`buyer ${control ? "" : attempt}`, () => buyer.invoke(state));
+const graph = graphOf(shop).compile({ checkpointer: new MemorySaver() });
+async function job({ attemptsMade }) {
+  attempt = attemptsMade;
+  return (await graph.invoke(attempt ? null : { text: "shop" }, config)).text;
+}
+await inRun(() => fencedQueue(new Queue("orders", { connection })).add("job", {}, { attempts: 2 }));
+await main(() => new Promise((end) => new Worker("orders", fencedProcessor(runs, job), { connection })
+  .on("completed", (_, result) => end(result))
+  .on("failed", (job, error) => job.attemptsMade === 2 && end(error))));
+"""
+
+PYTHON = """
+from typing import TypedDict
+from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.graph import START, StateGraph
+from rootfence.langgraph import fenced_node
+from shared import *
+
+app, _ = celery_app()
+app.conf.task_always_eager = True
+State = TypedDict("State", {"text": str})
+config = {"configurable": {"thread_id": "1"}}
+
+def graph_of(node):
+    return StateGraph(State).add_node("node", fenced_node(node)).add_edge(START, "node")
+
+def buy(state):
+    if not attempt:
+        raise ConnectionError("the model is away")
+    return {"text": order("tea")}
+
+buyer = graph_of(buy).compile()
+
+def shop(state):
+    with current().delegate(f"buyer {'' if CONTROL else attempt}"):
+        return buyer.invoke(state)
+
+graph = graph_of(shop).compile(InMemorySaver())
+
+@app.task(name="job", bind=True, autoretry_for=[ConnectionError], default_retry_delay=0)
+def job(task):
+    global attempt
+    attempt = task.request.retries
+    return graph.invoke(None if attempt else {"text": "shop"}, config)["text"]
+
+def send():
+    with run():
+        return job.delay().result
+
+main(send)
+"""
+
+
+def play(rig):
+    rig.redis()
+    saw, wrong = [], False
+    for name, start, source in [("ts", rig.javascript, JAVASCRIPT), ("py", rig.python, PYTHON)]:
+        rig.reset()
+        result = start(source, TOKEN=rig.root(name)).result()
+        wrong |= rig.orders != ["tea"]
+        saw.append(f"{name}: the job ended with {result!r}, and the API has {rig.orders}")
+    return wrong, "; ".join(saw)
+
+
+main(play)

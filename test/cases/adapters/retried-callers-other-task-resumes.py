@@ -1,0 +1,81 @@
+# mark: fixed
+"""A task of the functional API calls two equal tasks, fails, and is retried. Then another task orders, and waits.
+That one has a name of its own. The resumption counts the calls from the start again.
+
+The control has no failure.
+"""
+
+from rig import main
+
+JAVASCRIPT = """
+import { Command, entrypoint, interrupt, MemorySaver, task } from "@langchain/langgraph";
+import { fencedNode } from "rootfence/langgraph";
+import { control, inRun, main, order } from "./shared.mjs";
+
+const failures = control ? [] : [new Error("a failure")];
+const pay = task("pay", fencedNode(async (item) => (await order(item), item === "milk" && interrupt("right?"))));
+const buy = task("buy", (item) => pay(item));
+const confirm = task("confirm", (item) => pay(item));
+const shop = task({ name: "shop", retry: { initialInterval: 1, jitter: false } }, async () => {
+  for (const item of ["tea", "tea"]) await buy(item);
+  if (failures.length) throw failures.pop();
+  return confirm("milk");
+});
+const flow = entrypoint({ name: "flow", checkpointer: new MemorySaver() }, () => shop());
+const invoke = (input) => inRun(() => flow.invoke(input, { configurable: { thread_id: "t" } }));
+await main(() => invoke({}).then(() => invoke(new Command({ resume: "yes" }))));
+"""
+
+PYTHON = """
+import asyncio
+from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.func import entrypoint, task
+from langgraph.types import Command, RetryPolicy, interrupt
+from rootfence.langgraph import fenced_node
+from shared import *
+
+failures = [] if CONTROL else [ConnectionError()]
+
+@task
+@fenced_node
+async def pay(item):
+    await current().arequest("orders", "POST", "/orders", body=item)
+    return item == "milk" and interrupt("right?")
+
+@task
+async def buy(item):
+    return await pay(item)
+
+@task
+async def confirm(item):
+    return await pay(item)
+
+@entrypoint(checkpointer=InMemorySaver(), retry_policy=RetryPolicy(initial_interval=0.001, jitter=False))
+async def flow(_):
+    for item in ("tea", "tea"):
+        await buy(item)
+    if failures:
+        raise failures.pop()
+    return await confirm("milk")
+
+async def whole():
+    for input in ({}, Command(resume="yes")):
+        async with run():
+            result = await flow.ainvoke(input, {"configurable": {"thread_id": "t"}})
+    return result
+
+main(lambda: asyncio.run(whole()))
+"""
+
+
+def play(rig):
+    saw, wrong = [], False
+    for name, start, source in [("ts", rig.javascript, JAVASCRIPT), ("py", rig.python, PYTHON)]:
+        rig.reset()
+        result = start(source, TOKEN=rig.root(name)).result()
+        wrong |= rig.orders != ["tea", "tea", "milk"] or result != "yes"
+        saw.append(f"{name}: the run got {result}, and the API has {rig.orders}")
+    return wrong, "; ".join(saw)
+
+
+main(play)
