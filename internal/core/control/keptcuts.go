@@ -33,7 +33,7 @@ const (
 	keptCutPatience = 5 * time.Second
 )
 
-// ErrKept is the answer to a revoke that the control group has kept.
+// ErrKept is what a node tells the caller of a revoke that the control group has kept.
 var ErrKept = reason.OutcomeUnknown.Errorf("the cluster waits for the archive to show that its disks are current. " +
 	"It has kept this revoke, and makes it when the wait ends, unless the disks prove to be old; " +
 	"repeat the revoke to learn how it ends, or have an operator run `rootfence status`")
@@ -95,7 +95,8 @@ func (r *role) withKeptKeysRevoked() *pb.ControlState {
 var errNotKept = reason.Unavailable.Errorf("the cluster waits for the archive to show that its disks are current, " +
 	"and cannot keep this revoke meanwhile; try again, or have an operator run `rootfence status`")
 
-// keepKeyRevoke gives no final refusal, since newer disks could belie it.
+// keepKeyRevoke gives no final refusal, since newer disks could belie it. Once the revoke is in the log, the answer is
+// an empty state that is marked as suspect. An uncertain error would have the sender repeat it for the whole wait.
 func (r *role) keepKeyRevoke(change *pb.ChangeControl, reply replica.Answer[*pb.ControlState]) {
 	_, event, err := Decide(r.withKeptKeysRevoked(), change, r.leader.WallTime())
 	if err != nil {
@@ -106,7 +107,7 @@ func (r *role) keepKeyRevoke(change *pb.ChangeControl, reply replica.Answer[*pb.
 	if event != nil {
 		cuts = append(cuts, &pb.KeptCut{Actor: event.Actor, Key: change.GetRevokeKey().Name})
 	}
-	r.keep(cuts, func() { reply(nil, ErrKept) })
+	r.keep(cuts, func() { reply(&pb.ControlState{Format: format, Suspect: true}, nil) })
 }
 
 func (r *role) keepCut(request *pb.KeepCut, reply replica.Answer[*pb.Empty]) {

@@ -86,8 +86,12 @@ func TestKeptRevokesAreJudgedInOrderAndMadeOnlyOnceTheGroupIsCleared(t *testing.
 	leaked := access.NewKey()
 	g := newWaitingGroup(t, createKey("leaked", leaked, "operator"), createKey("pager", access.NewKey(), "revoker"))
 	before := g.machine.state()
+	const no, kept = reason.Unavailable, reason.Reason("kept")
 	refusal := func(change *pb.ChangeControl) reason.Reason {
-		_, err := g.ask(change)
+		answer, err := g.ask(change)
+		if err == nil && proto.Equal(answer, &pb.ControlState{Format: format, Suspect: true}) {
+			return kept
+		}
 		return reason.Of(err)
 	}
 	got := []reason.Reason{
@@ -95,8 +99,7 @@ func TestKeptRevokesAreJudgedInOrderAndMadeOnlyOnceTheGroupIsCleared(t *testing.
 		refusal(by(leaked, revokeKey("pager"))), refusal(by(access.NewKey(), revokeKey("pager"))),
 		refusal(revokeKey("newer-than-the-disks")), g.keep("pager", "run"), g.keep("pager", "run"),
 	}
-	const no = reason.Unavailable
-	if want := []reason.Reason{"", reason.OutcomeUnknown, no, no, no, no, "", ""}; !slices.Equal(got, want) {
+	if want := []reason.Reason{"", kept, no, no, no, no, "", ""}; !slices.Equal(got, want) {
 		t.Fatalf("the answers are %q, and not %q", got, want)
 	}
 	g.elect()

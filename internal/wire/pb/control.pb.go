@@ -98,6 +98,7 @@ type ControlState struct {
 	// From version 6.
 	UpstreamSecrets []*UpstreamSecrets `protobuf:"bytes,165,rep,name=upstream_secrets,json=upstreamSecrets,proto3" json:"upstream_secrets,omitempty"`
 	// From version 5, and only in the answer to a WatchControl: the group's disks may be old, and revoked keys be back.
+	// From version 7 also in the otherwise empty answer to the revoke of a key, if the group has only kept it.
 	Suspect bool `protobuf:"varint,40,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	// From version 5.
 	FirstUpstreams []*FirstUpstream `protobuf:"bytes,151,rep,name=first_upstreams,json=firstUpstreams,proto3" json:"first_upstreams,omitempty"`
