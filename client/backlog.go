@@ -15,6 +15,8 @@ const (
 	busyLink = 64
 	// A node is behind if a ping takes readLimit longer than the link's quickest one.
 	readLimit = 250 * time.Millisecond
+	// Late pongs narrow the window, which soon ends a backlog. So this many in a row mean a longer round trip.
+	lastingPongs = 3
 	// The window halves in each tick while the node is behind, and doubles with each timely pong.
 	leastWindow, widestWindow = 64 << 10, 64 << 20
 	// Unsent new work is refused after queueLimit, or after heavyQueueLimit if its root has over a heavyPart of the
@@ -31,6 +33,8 @@ type backlog struct {
 	window int
 	// quickest is at least the link's round trip.
 	quickest time.Duration
+	// latePongs counts those since the last timely one.
+	latePongs int
 	// pingOffset is how much was written before the unanswered ping.
 	pingOffset int
 	// servingAt is when the dial ended.
@@ -67,9 +71,14 @@ func (l *link) notePong(now instant) {
 		return
 	}
 	took := now - l.pingedAt
-	if l.read, l.quickest = max(l.read, l.pingOffset), min(l.quickest, took); took <= l.quickest+readLimit {
-		l.window = min(2*l.window, widestWindow)
+	l.read, l.quickest = max(l.read, l.pingOffset), min(l.quickest, took)
+	if took > l.quickest+readLimit {
+		if l.latePongs++; l.latePongs < lastingPongs {
+			return
+		}
+		l.quickest = took // If that is wrong, the next quicker pong corrects it.
 	}
+	l.latePongs, l.window = 0, min(2*l.window, widestWindow)
 }
 
 // isStale reports that the call is unsent new work which has waited too long, or whose caller has gone.

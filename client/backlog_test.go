@@ -170,3 +170,23 @@ func TestAFloodLeavesOtherRootsRoomInAGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkFollowsALastingChangeOfItsRoundTrip(t *testing.T) {
+	const near, far = time.Millisecond, 2 * readLimit
+	l := newSlowLink(t, near)
+	l.window = leastWindow
+	for step, row := range []struct {
+		took, quickest time.Duration
+		window         int
+	}{
+		{far, near, 1}, {far, near, 1}, {near, near, 2},
+		{far, near, 2}, {far, near, 2}, {far, far, 4}, {far, far, 8},
+		{near, near, 16}, {far, near, 16},
+	} {
+		l.ping(l.now)
+		l.now += row.took
+		if l.notePong(l.now); l.quickest != row.quickest || l.window != row.window*leastWindow {
+			t.Fatalf("after pong %d, the round trip is %v and the window %d", step, l.quickest, l.window)
+		}
+	}
+}

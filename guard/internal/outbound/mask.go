@@ -171,7 +171,12 @@ func (c *Credential) MaskSecrets(text []byte) error {
 
 // MaskKnown is MaskSecrets with no wait for news. It is for a text that is older than a MaskSecrets which succeeded.
 func (c *Credential) MaskKnown(text []byte) error {
-	spans, _, err := c.latest().find(text)
+	latest := c.latest()
+	spans, _, err := latest.find(text)
+	if errors.Is(err, errSiblingsToken) {
+		latest.secrets.maskStringsWithSiblings(text)
+		spans, _, _ = latest.find(text) // This is still the whole text if no one string had the token.
+	}
 	for _, span := range spans {
 		overwrite(text[span[0]:span[1]])
 	}

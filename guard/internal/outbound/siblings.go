@@ -133,6 +133,21 @@ func (s *Secrets) quotesSibling(text []byte) bool {
 	return false
 }
 
+// maskStringsWithSiblings overwrites each stretch between quotation marks that has a traced token.
+// JSON keeps its shape, so a gateway can still tell which call a withheld message answers.
+func (s *Secrets) maskStringsWithSiblings(text []byte) {
+	for start, end, isEscaped := 0, 0, false; end <= len(text); end++ {
+		if end < len(text) && (isEscaped || text[end] != '"') {
+			isEscaped = !isEscaped && text[end] == '\\'
+			continue
+		}
+		if s.quotesSibling(text[start:end]) {
+			overwrite(text[start:end])
+		}
+		start = end + 1
+	}
+}
+
 func (s *Secrets) hasSibling(reading []byte) bool {
 	for end := endingSize; end <= len(reading); end++ {
 		if s.siblings.endings[endingOf(reading[:end])] && s.endsWithSibling(reading[:end]) {

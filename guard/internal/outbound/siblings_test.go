@@ -89,3 +89,23 @@ func TestAnUntracedTokenIsDoubtedWhileTheProxyHasNoToken(t *testing.T) {
 		t.Error("the answer passed")
 	}
 }
+
+func TestAMessageThatQuotesATracedTokenKeepsItsShape(t *testing.T) {
+	const own, other, odd = "4eC39HqLyjWDarjt", "Zr9Lx4Vb8Nc3Jd7Q5f1c0de2", `8Nc3Jd7Q"5f1c0de2`
+	answer := &apiv1.NoteSecretsResponse{SiblingTokens: recordOf(other, odd), SiblingsAreTraced: true}
+	s := &Secrets{token: own, siblings: siblingsIn(answer), subscription: &subscription{}}
+	c := must.Get(s.credential(nil))
+	for _, row := range []struct{ form, hidden string }{
+		{`{"id":"a\\","result":["%s","OWN"]}`, `had \"` + other + `\" \\`},
+		{`{"id":1,"error":"%s"}`, base64.StdEncoding.EncodeToString([]byte(other))},
+		{"%s", "no JSON " + other + `\`},
+		{"%s", "OWN and " + odd},
+	} {
+		text := []byte(strings.ReplaceAll(fmt.Sprintf(row.form, row.hidden), "OWN", own))
+		stars := strings.Repeat("*", len(strings.ReplaceAll(row.hidden, "OWN", own)))
+		want := strings.ReplaceAll(fmt.Sprintf(row.form, stars), "OWN", strings.Repeat("*", len(own)))
+		if err := c.MaskKnown(text); !errors.Is(err, errSiblingsToken) || string(text) != want {
+			t.Errorf("%+v became %s, with %v", row, text, err)
+		}
+	}
+}

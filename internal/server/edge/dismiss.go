@@ -74,15 +74,21 @@ func (f *failures) forgetLapsed() {
 
 func (u *uplink) staysCutOff() bool { return u.silence() > dismissAfter }
 
-// whyDismiss returns nil for a connection that may stay.
-func (e *edge) whyDismiss(conn *connlimit.Conn) error {
-	switch {
-	case e.uplink.staysCutOff():
+// whyDismissAll returns nil while the edge can serve anybody.
+func (e *edge) whyDismissAll() error {
+	if e.uplink.staysCutOff() {
 		return errCutOff
-	case e.failures.persistAt(conn):
-		return errFailing
 	}
 	return nil
+}
+
+// whyDismiss returns nil for a connection that may stay.
+func (e *edge) whyDismiss(conn *connlimit.Conn) error {
+	why := e.whyDismissAll()
+	if why == nil && e.failures.persistAt(conn) {
+		return errFailing
+	}
+	return why
 }
 
 // dismissWhileCutOff is for the connections that make no call meanwhile. It returns when ctx ends.

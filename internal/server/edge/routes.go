@@ -26,7 +26,7 @@ func (e *edge) serve(ctx context.Context, p *port.Port) {
 	counted := port.NewCallCounter()
 	api := rpcserver.New(rpcserver.Config{
 		Life: ctx, Door: e.door, Observe: counted.Observe, Singles: e.batchesSingles,
-		Callers: rpcserver.Callers{WhyDismiss: e.whyDismiss},
+		Callers: rpcserver.Callers{WhyDismiss: e.whyDismiss, WhyEndStreams: e.whyDismissAll},
 	})
 	e.register(api)
 	p.Drain = port.EffectDrainTimeout

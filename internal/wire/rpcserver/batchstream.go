@@ -56,8 +56,9 @@ func (s *Server) serveBatches(kind framing.Kind, stream grpc.ServerStream) error
 		var err error
 		for began := time.Now(); err == nil; {
 			batch.Service = service
-			if err = b.read(kind, &batch, s.take); err == nil && time.Since(began) > shortestDismissed {
-				if err = s.config.Callers.whyDismiss(ctx); err != nil {
+			err = b.read(kind, &batch, s.take)
+			if why := s.config.Callers.WhyEndStreams; why != nil && err == nil && time.Since(began) > shortestDismissed {
+				if err = why(); err != nil {
 					sayGoAway(ctx)
 				}
 			}

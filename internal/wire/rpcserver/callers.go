@@ -25,6 +25,9 @@ type Callers struct {
 	// WhyDismiss, if set, returns an error for a connection of frames or gRPC whose caller should connect again.
 	// It is asked as calls come and go, and must not block.
 	WhyDismiss func(*connlimit.Conn) error
+	// WhyEndStreams, if set, returns an error while no gRPC stream of batches can be served. It must not block.
+	// Other calls' failures do not end such a stream, since its unread calls would get no answer.
+	WhyEndStreams func() error
 }
 
 func (c Callers) whyDismiss(ctx context.Context) error {
