@@ -109,7 +109,7 @@ func TestEndSecretsKeepsTheTracesOfValidTokensAndFreesTheirRoom(t *testing.T) {
 			traces != min(round, 2)*limits.AccessTokens {
 			t.Errorf("in round %d, the service got %v and %v, and another has %d traces", round, own, err, traces)
 		}
-		note = &pb.NoteSecrets{Service: "billing", Request: &apiv1.NoteSecretsRequest{AccessTokens: &apiv1.AccessTokens{}}}
+		note.Service, known.Known = "billing", nil
 		other, _, err := noteAccessTokens(d.ControlState, note, time.UnixMilli(9))
 		if err != nil || other.Missing > 0 || len(other.SiblingTokens) != min(round, 2)*limits.AccessTokens {
 			t.Errorf("in round %d, the other service lacks %d, has %d traces, and got %v",

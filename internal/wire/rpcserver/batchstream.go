@@ -57,7 +57,8 @@ func (s *Server) serveBatches(kind framing.Kind, stream grpc.ServerStream) error
 		for began := time.Now(); err == nil; {
 			batch.Service = service
 			err = b.read(kind, &batch, s.take)
-			if why := s.config.Callers.WhyEndStreams; why != nil && err == nil && time.Since(began) > shortestDismissed {
+			why := s.config.Callers.WhyEndStreams
+			if why != nil && err == nil && time.Since(began) > shortestDismissed {
 				if err = why(); err != nil {
 					sayGoAway(ctx)
 				}
