@@ -12,4 +12,4 @@ Release 0.6.0 confirmed about 4,400 and refused none.
 
 **Cost.** The window is narrow for a few round trips after the rise. A node that stays slow however little it gets is taken to be far away, and gets more calls than before.
 
-**Test.** [The case](../../../test/cases/edges/longer-round-trip-throttles-edge.py), and `TestALinkFollowsALastingChangeOfItsRoundTrip`.
+**Test.** [The case](../../../test/cases/edges/longer-round-trip-throttles-edge.py), and `TestALinkFollowsALastingChangeOfItsRoundTrip`. The machine was too busy for the case in both runs after the fix, so only the unit test confirms it.
