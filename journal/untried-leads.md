@@ -107,3 +107,6 @@ These come from reading, unless they say otherwise.
 - One workflow's new steps can fill a root to twice its limit, which may leave no room for another workflow's.
 - Short secrets share one fingerprint, so the limit of 128 does not bound them, and any short `public =` line may hide the loss of one. A limited key may learn from `Reauthorize` that a root reaches an isolated service.
 - A unique River job of a kind in `OnlyAct` that was stopped after its `Act` once ended as completed, without its follow-up.
+- An accepted loss that 0.6.0 recorded has no list of the backup's packs, so one that is away for a moment counts as lost until the second `--accept-loss`. `kubernetes keep` does not finish a restore that was killed.
+- While a new OAuth token waits for its first use, calls go with the rejected one, and a 401 that ends only with its connection then leaves its permit open. That was seen four times of four.
+- An MCP stream whose only event is an error with no id should leave its permit open. A `+` in another service's token makes a space count as part of a secret, which may hold back a stream's last words.
