@@ -13,11 +13,12 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [An edited node's changed writes need a quadratic number of requests](adapters/edited-nodes-writes-take-quadratic-time.md) | open |
 | [A failed write gives its key to another that differs only by a header](adapters/failed-write-gives-key-to-other-accounts.md) | open |
 | [A job's retry doubles a write when its agent's parallel calls come in another order](adapters/parallel-tools-double-write-in-retry.md) | open |
+| [A resumed subgraph repeats its finished writes if its delegate has another name](adapters/renamed-delegate-restarts-subgraph.md) | open |
+| [A resumed task gets the saved result of another call if its caller had been retried](adapters/retried-callers-task-waits-and-resumes.md) | open |
 | [Jobs that BullMQ dropped as duplicates filled their root](adapters/dropped-duplicates-fill-root.md) | fixed in part |
 | [After an edit of the state, a node's corrected job got KEY_REUSED](adapters/edited-nodes-job-cannot-write.md) | fixed in part |
 | [An edited node's write waits for the answer to another, even at another service](adapters/edited-nodes-write-waits-for-other-service.md) | fixed in part |
 | [A retried subgraph keeps its bad answer if its model is behind a proxy](adapters/fenced-model-call-keeps-subgraphs-bad-answer.md) | fixed in part |
-| [A resumed subgraph repeats its finished writes if its delegate has another name](adapters/renamed-delegate-restarts-subgraph.md) | fixed in part |
 | [A failed write gets a new key if its delegate is tried again](adapters/retried-delegate-doubles-write.md) | fixed in part |
 | [A retried job repeated the effects of its agent or graph](adapters/retried-job-repeats-agent.md) | fixed in part |
 | [A retry cannot get past a bad answer that its subgraph has saved](adapters/retried-subgraph-keeps-its-bad-answer.md) | fixed in part |
@@ -34,6 +35,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [In a job's retry, an agent's job got the carrier of a job with another id](adapters/agents-job-takes-other-jobs-carrier.md) | fixed |
 | [A write in needsApproval went out again when the approval came](adapters/approval-hook-writes-twice.md) | fixed |
 | [An approved AI SDK run ends with REVOKED under a live root](adapters/approvals-check-meets-sealed-agent.md) | fixed |
+| [A delegate that is named after the job's attempt gets INVALID in the retry](adapters/attempts-delegate-is-refused.md) | fixed |
 | [A middleware that recorded each attempt made a successful retry fail](adapters/audit-middleware-fails-retried-tool.md) | fixed |
 | [A TypeScript write whose answer broke off got a new key](adapters/broken-answer-doubles-write.md) | fixed |
 | [A LangChain callback handler wrote with another root's token](adapters/callback-handler-takes-other-roots-token.md) | fixed |
@@ -78,6 +80,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A run hung on a paused proxy, although it knew two healthy ones](adapters/paused-proxy-hangs-runs.md) | fixed |
 | [A fenced Celery task after a chord of plain tasks is accepted, and then lost](adapters/plain-chord-loses-fenced-task-after-it.md) | fixed |
 | [A Celery chain with a plain task between fenced ones stopped half way](adapters/plain-task-breaks-fenced-chain.md) | fixed |
+| [A job that polls a thread gets its first answer in every retry](adapters/polling-job-gets-its-first-answer.md) | fixed |
 | [A job's retry doubles the write of an AI SDK agent whose prepareCall sets prepareStep](adapters/prepared-calls-step-doubles-retried-write.md) | fixed |
 | [A BullMQ job's promotion overtook the update of its data](adapters/promotion-overtakes-update.md) | fixed |
 | [A model call that waited in LangChain's queue was sent with another root's token](adapters/queued-model-call-takes-other-roots-token.md) | fixed |
@@ -94,6 +97,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A retried agent's parallel writes timed out while they waited for each other](adapters/retried-agents-writes-wait-in-turn.md) | fixed |
 | [A retried run finished the carrier of its queued job](adapters/retried-debounce-finishes-queued-job.md) | fixed |
 | [A retry policy on an entrypoint repeats the writes of its finished tasks](adapters/retried-entrypoint-doubles-write.md) | fixed |
+| [A job that gives a thread two inputs cannot be retried](adapters/retried-job-of-two-turns-fails.md) | fixed |
+| [A retried job that streams a finished turn gets nothing, and sends an empty reply](adapters/retried-job-streams-nothing.md) | fixed |
 | [A retried node's subgraph returned the answer that the node had refused](adapters/retried-node-gets-subgraphs-old-answer.md) | fixed |
 | [A subgraph's retry repeated the writes of its finished nodes](adapters/retried-subgraph-doubles-write.md) | fixed |
 | [A retried subgraph repeats a write that has a key of its own](adapters/retried-subgraph-forgets-write-with-own-key.md) | fixed |
@@ -110,6 +115,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A wrapped ToolNode's retry repeats its write in a thread that began with an edit](adapters/seeded-thread-doubles-tools-write.md) | fixed |
 | [A job's OpenAI agent with a session repeated its write in a retry](adapters/session-doubles-retried-agents-write.md) | fixed |
 | [A signal did not end an agent's wait for a suspension at its start](adapters/signal-does-not-end-suspended-wait.md) | fixed |
+| [A resumed fan-out is refused if a waiting delegate is slow to reach its subgraph](adapters/slow-delegate-gets-sibling-refused.md) | fixed |
 | [A slow listener of an OpenAI agent's end got REVOKED under a live root](adapters/slow-listener-meets-sealed-agent.md) | fixed |
 | [A stopped agent's approved call ran under an earlier turn's carrier](adapters/stopped-agent-acts-after-approval.md) | fixed |
 | [A stopped agent got a new carrier when its ToolNode was retried](adapters/stopped-agent-swaps-carrier-in-toolnode.md) | fixed |
@@ -136,12 +142,10 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [An idle group repairs a loss in the store only once every group answers](archive/idle-group-waits-to-repair.md) | open |
-| [A restore that is killed after its claim cannot be finished or repeated](archive/killed-restore-leaves-no-cluster-file.md) | open |
 | [With the store down, a stop with an abandoned permit stayed pending and named no wait](archive/abandoned-stop-stays-pending.md) | fixed in part |
 | [An acknowledged stop was answered as forced once its root was archived or restored](archive/acknowledged-stop-turns-forced.md) | fixed in part |
 | [A member that stayed up, and lagged, let two rolled-back members skip the check](archive/lagging-member-clears-rollback.md) | fixed in part |
 | [A root acts after the wait for the archive, although its revoke came during the wait](archive/no-revoke-while-store-is-down.md) | fixed in part |
-| [After one accepted loss, a pack that is away for a moment makes an incident NOT_FOUND, and `audit` exit 0](archive/old-loss-makes-incident-not-found.md) | fixed in part |
 | [A restore lacked amendments from before the time that it called known](archive/restore-lacks-known-amendment.md) | fixed in part |
 | [A root that 0.6.0 restored with its revoke pending is logged as revoked twice](archive/restored-root-joins-second-incident.md) | fixed in part |
 | [After a restore, an `unknown` row cannot be amended](archive/restored-unknown-cannot-be-amended.md) | assumed |
@@ -173,9 +177,11 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [After an accepted loss, an incident with a lost root could not be shown or searched](archive/incidents-fail-after-accepted-loss.md) | fixed |
 | [A restore whose copy of the archive was interrupted could not be run again](archive/interrupted-restore-cannot-be-repeated.md) | fixed |
 | [A restore forgot which keys had used a live root](archive/issuer-lost-in-restore.md) | fixed |
+| [The control group never tells a sender that it has recorded the revoke of a key](archive/kept-key-revoke-is-repeated-for-ever.md) | fixed |
 | [A kept revoke cut epochs that began after its call had ended](archive/kept-revoke-cuts-newer-epoch.md) | fixed |
 | [One root's kept revoke stopped its whole shard](archive/kept-revoke-stalls-other-roots.md) | fixed |
 | [A leaked key cut roots after its own revoke had been kept](archive/key-outruns-its-kept-revoke.md) | fixed |
+| [A restore that is killed after its claim cannot be finished or repeated](archive/killed-restore-leaves-no-cluster-file.md) | fixed |
 | [A restore that is killed during its copy refuses the same command](archive/killed-restore-refuses-same-command.md) | fixed |
 | [A restore's "known until" fell far behind in rolling restarts](archive/known-until-lags.md) | fixed |
 | [Old roots left for the archive before they were indexed](archive/labels-lost-after-upgrade.md) | fixed |
@@ -195,6 +201,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [After a restore from a backup, the old nodes started again and committed](archive/old-cluster-acts-after-restore.md) | fixed |
 | [An old cluster that cannot reach the store runs on beside its restore](archive/old-cluster-runs-on.md) | fixed |
 | [A move of the archive from an old copy of the directory leaves an added node behind](archive/old-copys-move-leaves-node-behind.md) | fixed |
+| [After one accepted loss, a pack that is away for a moment makes an incident NOT_FOUND, and `audit` exit 0](archive/old-loss-makes-incident-not-found.md) | fixed |
 | [An old root was found only by the exact case of an address](archive/old-roots-by-exact-case.md) | fixed |
 | [With an old trust file, `--older-point` left out history that was whole](archive/older-point-skips-whole-history.md) | fixed |
 | [A restore had no trace of an open permit](archive/open-permit-vanishes.md) | fixed |
@@ -351,8 +358,10 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Through an edge, a token that was too large was called an unknown API key](edges/edge-calls-large-token-unknown-key.md) | fixed |
 | [While one sink is down, another's restart moves an edge to the third sink's odd upstream](edges/edge-stays-with-odd-node-in-a-tie.md) | fixed |
 | [An edge that reached the sinks but no authority kept its callers, so their revokes were not made](edges/edge-without-authority-keeps-callers.md) | fixed |
+| [An edge ends a stream of commits to a healthy service because another service is down](edges/failing-service-ends-others-stream.md) | fixed |
 | [A planned handover ended the revokes that waited at an edge as OUTCOME_UNKNOWN](edges/handover-ends-waiting-revoke-at-edge.md) | fixed |
 | [A killed `edge remove` left the edge in cluster.json for good](edges/killed-removal-leaves-edge-listed.md) | fixed |
+| [An edge refuses most effects once its round trip to the nodes has grown by 250 ms](edges/longer-round-trip-throttles-edge.md) | fixed |
 | [A good commit got `FORBIDDEN` because it shared a batch with another service's call](edges/mixed-batch-gets-forbidden.md) | fixed |
 | [Through an edge, a runaway root got about half of another root's calls refused](edges/one-root-fills-edge-for-others.md) | fixed |
 | [In an outage, an edge closed JSON callers' connections each second without notice](edges/outage-closes-hot-connections-unannounced.md) | fixed |
@@ -765,6 +774,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Withdrawing the job flags let a resolver end a running job](proxy/replaced-settings-end-running-job.md) | fixed |
 | [A node that had just started answered replays with STALE_VIEW](proxy/replay-at-a-starting-node.md) | fixed |
 | [A resolver's `committed` ended a job that was still running](proxy/resolver-202-ends-running-job.md) | fixed |
+| [A resolver is asked about another path than the request had, and the certificate can then miss an effect](proxy/resolver-gets-blotted-operation.md) | fixed |
 | [A resolver's `failed` voids a write that the API had accepted with a 202](proxy/resolver-voids-accepted-job.md) | fixed |
 | [An unchanged retry got 422 after two more changes of the settings](proxy/retry-422-after-settings.md) | fixed |
 | [A retry was led to a location that had not taken its key](proxy/retry-after-changing-307-gets-422.md) | fixed |
@@ -916,6 +926,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [A stalled proxy with a fixed key shows the cluster's first OAuth token](secrets/stalled-proxy-shows-first-oauth-token.md) | open |
 | [Reasons that an earlier release stored still showed their secrets](secrets/old-reasons-show-secrets.md) | fixed in part |
 | [A resolver's question and a gateway's handshake skipped the record of secrets](secrets/resolver-and-handshake-skip-the-record.md) | fixed in part |
 | [A shared edge saw an isolated service's tokens, and can settle some such services' permits](secrets/shared-edge-reaches-isolated-service.md) | fixed in part |
@@ -972,6 +983,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [After a 401, a service that shares an OAuth client goes on sending the rejected token](secrets/shared-client-sends-rejected-token-again.md) | fixed |
 | [Large answers cost thirty times the processor time where two services share an OAuth client](secrets/shared-client-slows-large-answers.md) | fixed |
 | [An agent reads an exact copy of the token of a service that shares its OAuth client](secrets/shared-clients-longer-token-shows.md) | fixed |
+| [A tool's result that quotes another service's OAuth token leaves its call open, and holds the revoke](secrets/siblings-token-leaves-tool-call-open.md) | fixed |
 | [Another service's OAuth token, which release 0.6.0 masked, showed](secrets/siblings-token-shows-after-upgrade.md) | fixed |
 | [An upload that outlasted an OAuth token got 401 on every try](secrets/slow-upload-gets-expired-token.md) | fixed |
 | [An edge that had stalled showed a new secret](secrets/stalled-edge-shows-new-secret.md) | fixed |
