@@ -1,6 +1,6 @@
 # A retried Python node that had left its subgraph's stream gets only the rest of that stream
 
-Status: fixed.
+Status: open.
 
 **Found by** a tester of the adapters. A node with a retry policy read its subgraph's stream, and raised at a bad answer. Nothing had written. In the retry the subgraph did not choose again, and its stream lacked that step's update, so the node ordered its default value with no error. A `break` before the failure does the same. The guide says that a retried node's subgraph begins anew unless it failed after a write or a resumption. The same scene in TypeScript was right.
 
@@ -8,8 +8,6 @@ Status: fixed.
 
 It is new since 0.6.0, whose SDK begins the subgraph anew.
 
-**Fix.** A slot is `paused` while its stream waits for its reader, and a paused slot resumes only if it has acted. Catching `GeneratorExit` would not serve, since Python may close the stream only after the retry has begun.
-
-**Cost.** None.
+**Failed attempt.** A slot was `paused` while its stream waited for its reader, and a paused slot resumed only if it had acted. But a subgraph's nodes may still run then, and a plain function's thread outlives the stream. Its write came after the retry had begun anew, which made [a silent double write](left-stream-doubles-running-write.md), so the change was undone. Catching `GeneratorExit` has the same fault, and Python may close the stream only after the retry has begun. A fix must know that none of the subgraph's nodes still runs.
 
 **Test.** [The case](../../../test/cases/adapters/node-that-leaves-stream-skips-subgraphs-step.py).

@@ -57,9 +57,11 @@ export class Places {
     return next(this.#counts, what);
   }
 
-  /** Numbers its writes after those of an earlier part of the same step. */
+  /** Numbers its writes after those of an earlier part of the same step, and takes on its unsettled ones. */
   countWritesAfter(earlier: Places): void {
     for (const [what, count] of earlier.#counts) if (what.startsWith("key ")) this.#counts.set(what, count);
+    if (earlier.#order === this.#order) return;
+    for (const { target, content, number } of earlier.#order.unsettled) this.giveBack(target, content, number);
   }
 
   /** Returns which carrier of this name is the next. A resumed carrier knows its own, and later ones follow it. */

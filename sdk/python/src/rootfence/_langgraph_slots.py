@@ -26,8 +26,8 @@ class Slot:
     owner: str | None
     """The checkpoints of 0.6.0 name none."""
     first: int
-    state: Literal["stored", "running", "paused", "failed", "ended"]
-    """It is "stored" until this invocation of the parent graph starts it, and "paused" while its stream is not read."""
+    state: Literal["stored", "running", "failed", "ended"]
+    """It is "stored" until this invocation of the parent graph starts it."""
     has_acted: bool
     """Whether it may have used keys or names that a new beginning would not get again."""
     input: object = None
@@ -36,7 +36,7 @@ class Slot:
 
     def must_resume(self, input: object) -> bool:
         """LangGraph begins a retry's subgraph anew, which is safe only if that can repeat nothing."""
-        if self.state == "running" or (self.state in ("paused", "failed") and self.has_acted):
+        if self.state == "running" or (self.state == "failed" and self.has_acted):
             # Some values, such as arrays, raise when they are compared.
             with suppress(Exception):
                 return self.input is input or bool(self.input == input)

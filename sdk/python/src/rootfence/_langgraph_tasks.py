@@ -9,7 +9,7 @@ import functools
 import itertools
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Generator, Iterator
-from contextlib import AbstractContextManager, aclosing, closing, contextmanager, suppress
+from contextlib import AbstractContextManager, aclosing, contextmanager, suppress
 from contextvars import ContextVar
 from typing import Any, Literal
 
@@ -263,11 +263,6 @@ class Graph:
         self._answered.append(agent)
         self._finish_agents(MAX_HELD_BACK)
 
-    def set_paused(self, is_paused: bool) -> None:
-        """A reader may leave the stream at any chunk, and Python may close it only after that reader's retry."""
-        if self.slot:
-            self.slot.state = "paused" if is_paused else "running"
-
     def close(self, *, has_failed: bool) -> None:
         if not self._parent:
             self._finish_agents(0)
@@ -408,11 +403,7 @@ def _stream(self: _Compiled, input: object, config: RunnableConfig | None = None
             what, at = reads.send(graph.reader.get_state(at) if what == "state" else graph.saver.get_tuple(at))
     graph.set_resumable(True)
     try:
-        with closing(_plain["stream"](self, input, graph.config, **graph.options(options))) as chunks:
-            for chunk in chunks:
-                graph.set_paused(True)
-                yield chunk
-                graph.set_paused(False)
+        yield from _plain["stream"](self, input, graph.config, **graph.options(options))
     except Exception:
         graph.close(has_failed=True)
         raise
@@ -437,11 +428,7 @@ async def _astream(
     try:
         async with aclosing(_plain["astream"](self, input, config, **options)) as chunks:
             async for chunk in chunks:
-                if graph:
-                    graph.set_paused(True)
                 yield chunk
-                if graph:
-                    graph.set_paused(False)
     except Exception:
         if graph:
             await in_thread(functools.partial(graph.close, has_failed=True))

@@ -59,9 +59,12 @@ class Places:
             return _next(self._counts, what)
 
     def count_writes_after(self, earlier: "Places") -> None:
-        """Number its writes after those of an earlier part of the same step."""
+        """Number its writes after those of an earlier part of the same step, and take on its unsettled ones."""
         with earlier._order.lock:
             self._counts.update({what: count for what, count in earlier._counts.items() if what.startswith("key ")})
+            if earlier._order is not self._order:
+                for request, kept in earlier._order.unsettled.items():
+                    self._order.unsettled[request] = [(number, self) for number, _ in kept]
 
     def ordinal(self, name: str) -> int:
         """Return which carrier of this name is the next."""

@@ -214,7 +214,9 @@ def _has_fenced_task(canvas: Any) -> bool:
     parts = [(canvas.get("options") or {}).get(name) for name in ("chain", "link", "chord")]
     if canvas.get("subtask_type"):
         parts += [canvas["kwargs"].get(name) for name in ("tasks", "header", "body")]
-    return _fenced_task_of(canvas) is not None or _has_fenced_task(parts)
+    # Celery has built-in tasks of these names, with the application's base class, but sends only their parts.
+    is_task = canvas.get("subtask_type") not in ("chain", "group", "chord")
+    return (is_task and _fenced_task_of(canvas) is not None) or _has_fenced_task(parts)
 
 
 def _refuse_fenced_tasks(after_chord: Any) -> None:
