@@ -17,8 +17,9 @@ import (
 // A unique job stands for its duplicates too, whose parents may outlive its own. So its row keeps their carriers, as
 // heirs, and the next heir takes the job over if its carrier ends before it has acted.
 //
-// An inserter adds its heir under the row's lock, and then checks that the job's carrier has not ended. A worker that
-// has been refused reads the heirs under the same lock. So either the worker sees the heir, or the insert fails.
+// An inserter adds its heir under the row's lock, and then checks that the job's carrier or an earlier heir has not
+// ended. A worker cancels the job only if it has been refused, and then finds no heir waiting under the same lock.
+// So either the worker sees the heir, or the insert fails.
 
 // succession is the part of a job's metadata that is about its heirs. Only inserters write Heirs, which only grows,
 // and only workers write Taken, so that neither undoes the other's write.
@@ -29,6 +30,25 @@ type succession struct {
 }
 
 const heirsKey, takenKey = "rootfence_heirs", "rootfence_heirs_taken"
+
+// maxHeirs bounds a row's metadata, all of which each new heir rewrites. A further duplicate leaves no heir, since to
+// refuse it would fail the inserts of a job that many live parents share.
+const maxHeirs = 200
+
+// noSteps clears River's record of a job's resumable steps.
+const noSteps = `{"river:resumable_step": null, "river:resumable_cursor": null}`
+
+// waiting returns the heirs that have not had their turn.
+func (s succession) waiting() []carrier { return s.Heirs[min(s.Taken, len(s.Heirs)):] }
+
+// waitingHeirs returns the heirs that may still take a job over.
+func waitingHeirs(job *rivertype.JobRow) []carrier {
+	var s succession
+	if job.FinalizedAt != nil || json.Unmarshal(job.Metadata, &s) != nil {
+		return nil
+	}
+	return s.waiting()
+}
 
 // addHeirs records the carrier of each duplicate in the row that stands for it.
 func (all uniqueJobs) addHeirs(
@@ -51,7 +71,7 @@ func (all uniqueJobs) addHeirs(
 	return nil
 }
 
-// addHeir keeps one carrier of each parent, since a stop of that parent takes them all.
+// addHeir keeps one carrier of each parent and root, since a stop of that parent takes them all.
 func addHeir(ctx context.Context, rows table, row *rivertype.JobRow, duplicate *riverdriver.JobInsertFastParams) error {
 	own, _, err := readMetadata(row)
 	if err != nil {
@@ -65,8 +85,10 @@ func addHeir(ctx context.Context, rows table, row *rivertype.JobRow, duplicate *
 	if err := json.Unmarshal(row.Metadata, &s); err != nil {
 		return err
 	}
-	isKnown := func(c carrier) bool { return c.Parent == heir.Parent || c.ID != "" && c.ID == heir.ID }
-	if isKnown(own) || slices.ContainsFunc(s.Heirs[min(s.Taken, len(s.Heirs)):], isKnown) {
+	isKnown := func(c carrier) bool {
+		return c.Parent == heir.Parent && c.root() == heir.root() || c.ID != "" && c.ID == heir.ID
+	}
+	if len(s.Heirs) >= maxHeirs || isKnown(own) || slices.ContainsFunc(s.waiting(), isKnown) {
 		return nil
 	}
 	if !isSameJSON(row.EncodedArgs, duplicate.EncodedArgs) {
@@ -97,10 +119,13 @@ func isSameJSON(a, b []byte) bool {
 	return reflect.DeepEqual(values[0], values[1])
 }
 
-// orHeir returns what River is to do with a job in place of the verdict, which may cancel it for a revoke or a stop.
+// orHeir returns what River is to do with a job in place of the verdict, which may end it for a revoke or a stop.
 // The delivery is nil if the job has no carrier yet.
 func (f *Fence) orHeir(ctx context.Context, rows table, job *rivertype.JobRow, d *delivery, verdict error) error {
-	if job.UniqueKey == nil || !cancels(verdict) || reason.Of(verdict) != reason.Revoked {
+	if job.UniqueKey == nil || reason.Of(verdict) != reason.Revoked {
+		return verdict
+	}
+	if !cancels(verdict) && !f.isStoppedInLastAttempt(ctx, job, d) {
 		return verdict
 	}
 	row, err := rows.merge(ctx, job.ID, []byte("{}"))
@@ -118,8 +143,45 @@ func (f *Fence) orHeir(ctx context.Context, rows table, job *rivertype.JobRow, d
 		}
 		return river.JobSnooze(snooze)
 	}
+	// The last heir always gets its turn, since an inserter may have found it live after the row was read.
+	for s.Taken < len(s.Heirs)-1 && f.isRevoked(ctx, s.Heirs[s.Taken]) {
+		s.Taken++
+	}
+	heir := s.Heirs[s.Taken]
+	if own, _, err := readMetadata(row); err != nil || !isSameJSON(own.argsIn(row), heir.argsIn(row)) {
+		// The steps so far were done for other arguments.
+		if _, err := rows.merge(ctx, job.ID, []byte(noSteps)); err != nil {
+			return river.JobSnooze(snooze)
+		}
+	}
 	_ = river.MetadataSet(ctx, takenKey, s.Taken+1) // It fails only outside a job.
-	return changeCarrier(ctx, s.Heirs[s.Taken])
+	return changeCarrier(ctx, heir)
+}
+
+// isStoppedInLastAttempt reports whether the job's carrier was stopped during a run whose error River would not retry.
+func (f *Fence) isStoppedInLastAttempt(ctx context.Context, job *rivertype.JobRow, d *delivery) bool {
+	return d != nil && d.began && job.Attempt >= job.MaxAttempts &&
+		reason.Of(f.Guard.CheckToken(ctx, d.keys.effect.Token)) == reason.Revoked
+}
+
+// isRevoked reports whether an heir is known to have been stopped or revoked.
+func (f *Fence) isRevoked(ctx context.Context, heir carrier) bool {
+	if heir.Spawn != nil {
+		return false // Only its spawn can tell.
+	}
+	text, err := f.Guard.OpenToken(ctx, heir.Sealed)
+	if err == nil {
+		err = f.Guard.CheckToken(ctx, text)
+	}
+	return reason.Of(err) == reason.Revoked
+}
+
+// argsIn returns the arguments that the row's job runs with under this carrier.
+func (c carrier) argsIn(row *rivertype.JobRow) []byte {
+	if c.Args != nil {
+		return c.Args
+	}
+	return row.EncodedArgs
 }
 
 // changeCarrier snoozes the job, so that its row names the new carrier before anything is done under it.

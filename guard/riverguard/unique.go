@@ -137,30 +137,46 @@ func (u uniqueJob) lockIfHeld(ctx context.Context, rows table, probe *riverdrive
 	return false, errors.Join(err, savepoint.Rollback(context.WithoutCancel(ctx)))
 }
 
-// holds reports whether a job has been rebound to u's root, and has not ended there.
+// holds reports whether a job's carrier or a waiting heir has been rebound to u's root, and has not ended there.
 func (u uniqueJob) holds(ctx context.Context, job *rivertype.JobRow) (bool, error) {
-	c, _, err := readMetadata(job)
-	if err != nil || c.Sealed == "" {
+	own, _, err := readMetadata(job)
+	if err != nil || own.Sealed == "" {
 		return false, nil //nolint:nilerr // A job that this client cannot read stands in for none.
 	}
-	found, err := u.fence.check(ctx, &apiv1.CheckCarrierRequest{Token: c.Sealed, SealedFor: u.fence.Service})
-	if err != nil && !errors.Is(err, reason.Unauthenticated) {
-		return false, inWorker(ctx, err)
+	for _, c := range append([]carrier{own}, waitingHeirs(job)...) {
+		found, err := u.fence.check(ctx, &apiv1.CheckCarrierRequest{Token: c.Sealed, SealedFor: u.fence.Service})
+		switch {
+		case errors.Is(err, reason.Unauthenticated):
+		case err != nil:
+			return false, inWorker(ctx, err)
+		case found == nil:
+			return false, nil // The cluster would not say more about the others.
+		case !found.GetEnded() && slices.Contains(reboundTo(found), u.root):
+			return true, nil
+		}
 	}
-	return !found.GetEnded() && slices.Contains(reboundTo(found), u.root), nil
+	return false, nil
 }
 
-// checkStandIn refuses a duplicate if the carrier of the job that River has kept in its place has ended.
+// checkStandIn refuses a duplicate if the job that River has kept in its place has no carrier left that has not ended.
 // A worker may be about to cancel that job, without having seen its new heir.
 func (f *Fence) checkStandIn(ctx context.Context, standing *rivertype.JobRow) error {
-	c, _, err := readMetadata(standing)
-	if err != nil || standing.FinalizedAt != nil || c.Sealed == "" {
+	own, _, err := readMetadata(standing)
+	if err != nil || standing.FinalizedAt != nil || own.Sealed == "" {
 		return err
 	}
-	found, err := f.check(ctx, &apiv1.CheckCarrierRequest{Token: c.Sealed, SealedFor: f.Service})
-	if found.GetEnded() || errors.Is(err, reason.Unauthenticated) {
-		return reason.KeyReused.Errorf("a unique job is a duplicate of job %d, whose carrier %s has ended; "+
-			"roll this insert back, cancel that job, and insert again", standing.ID, c.ID)
+	carriers := []carrier{own}
+	// The parent of the job's own carrier leaves no heir, so it must not rely on another parent's.
+	p, _ := ctx.Value(parentKey{}).(parent)
+	if inserter, err := token.Parse(p.token); err == nil && inserter.Carrier.String() != own.Parent {
+		carriers = append(carriers, waitingHeirs(standing)...)
 	}
-	return err
+	for _, c := range carriers {
+		found, err := f.check(ctx, &apiv1.CheckCarrierRequest{Token: c.Sealed, SealedFor: f.Service})
+		if !found.GetEnded() && !errors.Is(err, reason.Unauthenticated) {
+			return err
+		}
+	}
+	return reason.KeyReused.Errorf("a unique job is a duplicate of job %d, whose carrier %s has ended; "+
+		"roll this insert back, cancel that job, and insert again", standing.ID, own.ID)
 }

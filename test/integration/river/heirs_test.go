@@ -5,6 +5,7 @@ package river
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"testing"
 
@@ -37,6 +38,38 @@ func TestAUniqueJobPassesToTheFirstLiveDuplicateWithItsArguments(t *testing.T) {
 	})
 	r.reaches(job, "state = 'completed' AND attempt = 1")
 	r.ran(1)
+}
+
+func TestAnHeirResumesOnlyWithTheSameArguments(t *testing.T) {
+	for customer, want := range map[string]string{"acme": "ship from 7", "globex": "reserve, ship from 0"} {
+		t.Run(customer, func(t *testing.T) {
+			r := start(t)
+			agents := r.Root("run", 2, service)
+			job := r.enqueue(agents[0], "acme", onePerQueue)
+			r.enqueue(agents[1], customer, onePerQueue)
+			_, err := r.pg.Pool.Exec(r.Ctx, `UPDATE river_job SET metadata = metadata ||
+				'{"river:resumable_step": "reserve", "river:resumable_cursor": {"ship": 7}}'`)
+			r.Must(err)
+			r.StopCarrier(agents[0].Id)
+			r.plainWorker(func(ctx context.Context, _ *river.Job[invoice]) error {
+				got := ""
+				river.ResumableStep(ctx, "reserve", nil, func(context.Context) error {
+					got = "reserve, "
+					return nil
+				})
+				river.ResumableStepCursor(ctx, "ship", nil, func(_ context.Context, cursor int) error {
+					got += fmt.Sprint("ship from ", cursor)
+					return nil
+				})
+				if got != want {
+					t.Errorf("the heir did %q, want %q", got, want)
+				}
+				return nil
+			})
+			r.reaches(job, "state = 'completed'")
+			r.ran(1)
+		})
+	}
 }
 
 func TestAUniqueJobEndsWithItsLastHeir(t *testing.T) {
