@@ -26,7 +26,7 @@ A suspect shard now serves only its gauges, the cut of an exact epoch, and a pro
 
 **I first took it that nothing acts while keys are refused.** That is true only if the shards are suspect too. The control group may be on other machines, or an operator may vouch for a shard first.
 Roots would then act while no key could revoke them, and would lapse since no key could renew them. To stop only the clock would let an abandoned agent outlive its time to live.
-So a shard asks its node whether keys are in doubt, and then renews no view. A node that has lost its lease says no, so one that is cut off cannot hold a shard for good.
+So a shard asks its node whether keys are in doubt, and then renews no view. A node that had lost its lease said no, so that one that was cut off could not hold a shard for good. That [changed once revokes were kept](bugs/archive/kept-revoke-lapses-with-control-group.md).
 `status` now names a suspect control group, since the operator must know to vouch for it.
 
 **Providers still cut.** Old disks could bring back a provider that was removed, but it learns nothing, and its cuts go with those disks.

@@ -228,6 +228,11 @@ func (r *revokeCommand) confirm(command *cobra.Command, plan *incident.Plan) err
 	if err != nil {
 		return err
 	}
+	return r.save(command, plan)
+}
+
+// save only warns if the set was to go into the cache directory.
+func (r *revokeCommand) save(command *cobra.Command, plan *incident.Plan) error {
 	if err := plan.Confirm(); err != nil && r.folder.Dir != "" {
 		return fmt.Errorf("the set of epochs cannot be saved (%w); give --out a directory that you can write to", err)
 	} else if err != nil {

@@ -13,15 +13,21 @@ import (
 )
 
 // revokeUnseen sends the roots that were given as arguments without a preview, if the cluster waits for the archive.
-// It then describes nothing, but takes a revoke. The result is nil if nothing was revoked.
+// It then describes nothing, but takes a revoke. Several roots need --epoch.
+// The result is nil if nothing was revoked.
 func (r *revokeCommand) revokeUnseen(command *cobra.Command, c *client.Client, ids []string) error {
 	ctx, epoch := command.Context(), *r.selection.epoch
-	dir := r.folder.Dir
-	if dir == "" {
-		dir = cacheDir(command.ErrOrStderr())
-	}
-	if epoch == 0 && !r.afresh && incident.MayHaveConfirmed(dir, c.Map().ClusterId, ids) {
-		return nil // The command means the epochs of that run, and not the newest.
+	request := &apiv1.RevokeRequest{Reason: r.reason, WaitMs: new(uint32)}
+	var plan *incident.Plan
+	if epoch == 0 {
+		dir := r.folder.Dir
+		if dir == "" {
+			dir = cacheDir(command.ErrOrStderr())
+		}
+		meant := incident.Request{Reason: r.reason, Dir: dir, Afresh: r.afresh}
+		if plan, request.RequestId = incident.NewUnseenPlan(c, meant, ids[0]); plan == nil || len(ids) > 1 {
+			return nil
+		}
 	}
 	health, _ := callCluster(ctx, r.cluster, apiv1.ClusterClient.GetHealth, &apiv1.GetHealthRequest{})
 	waits := func(g *apiv1.GroupHealth) bool { return g.Archive.GetSuspect() }
@@ -35,7 +41,11 @@ func (r *revokeCommand) revokeUnseen(command *cobra.Command, c *client.Client, i
 			return fmt.Errorf("the cluster waits for the archive, and %w\nnothing was revoked", err)
 		}
 	}
-	request := &apiv1.RevokeRequest{Reason: r.reason, WaitMs: new(uint32)}
+	if plan != nil {
+		if err := r.save(command, plan); err != nil {
+			return fmt.Errorf("%w\nnothing was revoked", err)
+		}
+	}
 	for _, id := range ids {
 		request.Roots = append(request.Roots, &apiv1.RootEpoch{Root: id, Epoch: epoch})
 	}

@@ -279,10 +279,12 @@ func ConfirmedIn(dir, cluster string, lost ...string) (*List, error) {
 		return nil, err
 	}
 	var refs []Ref
-	var unreached, unanswered []string
+	var unreached, unanswered, unseenRoots []string
 	restored, onlyForCarrier := map[string][]Ref{}, map[Ref]bool{}
 	for _, r := range records {
-		if len(r.Epochs) == 0 {
+		if r.Unseen != nil {
+			unseenRoots = append(unseenRoots, r.Unseen.Root)
+		} else if len(r.Epochs) == 0 {
 			unanswered = append(unanswered, r.Carrier)
 		}
 		for _, ref := range r.everyEpoch() {
@@ -302,6 +304,10 @@ func ConfirmedIn(dir, cluster string, lost ...string) (*List, error) {
 	if slices.Sort(unanswered); len(unanswered) > 0 {
 		lacks = append(lacks, fmt.Errorf("%s lacks the stop of %s, which got no answer, so that carrier may still "+
 			"act; run that revoke again", dir, strings.Join(unanswered, ", ")))
+	}
+	if slices.Sort(unseenRoots); len(unseenRoots) > 0 {
+		lacks = append(lacks, fmt.Errorf("%s lacks the revoke of %s, which was sent while the cluster waited for the "+
+			"archive; run that revoke again", dir, strings.Join(unseenRoots, ", ")))
 	}
 	if len(refs) == 0 && len(lacks) > 0 {
 		return nil, errors.Join(lacks...)

@@ -46,6 +46,8 @@ type record struct {
 	Replaced []Ref `json:"replaced,omitempty"`
 	// Carrier is set for the stop of a carrier. Epochs is then empty until the cluster has answered.
 	Carrier string `json:"carrier,omitempty"`
+	// Unseen is set for a revoke that was sent without a preview. Epochs is then empty, as only the cluster knows them.
+	Unseen *unseen `json:"unseen,omitempty"`
 }
 
 func (r record) everyEpoch() []Ref { return slices.Concat(r.Replaced, r.Epochs) }
@@ -60,6 +62,15 @@ type Request struct {
 	Afresh bool
 	// DryRun says that nothing will be revoked, so a key that may only read will do.
 	DryRun bool
+}
+
+// goesOnWith reports that the request means the set of this earlier run for the same selection.
+func (r Request) goesOnWith(earlier record) bool {
+	return !r.Afresh && (!earlier.Finished || earlier.Reason == r.Reason)
+}
+
+func (r Request) resumes(earlier record) bool {
+	return !earlier.Finished && earlier.Reason == r.Reason && time.Since(earlier.ConfirmedAt) < resumeWindow
 }
 
 // Plan is the fixed set of epochs that a request means.
@@ -103,9 +114,11 @@ func NewPlan(ctx context.Context, c *client.Client, request Request) (*Plan, err
 		return nil, err
 	}
 	earlier, found := records[p.path]
-	if found && !request.Afresh && (!earlier.Finished || earlier.Reason == request.Reason) {
-		p.Resumes = !earlier.Finished && earlier.Reason == request.Reason &&
-			time.Since(earlier.ConfirmedAt) < resumeWindow
+	if found && request.goesOnWith(earlier) {
+		if earlier, err = earlier.seen(ctx, c); err != nil {
+			return nil, err
+		}
+		p.Resumes = request.resumes(earlier)
 		return p, p.adopt(ctx, s, earlier, unreached)
 	}
 	if len(now) == 0 && p.NotRevocable > 0 {
@@ -255,7 +268,7 @@ func readRecords(dir string, clusters ...string) (records map[string]record, dam
 			continue // Its revoke has just finished.
 		}
 		if err != nil || json.Unmarshal(text, &r) != nil || r.Version != recordVersion ||
-			len(r.Epochs) == 0 && r.Carrier == "" {
+			len(r.Epochs) == 0 && r.Carrier == "" && r.Unseen == nil {
 			damaged = append(damaged, path)
 		} else if slices.Contains(clusters, r.Cluster) {
 			r.Reason = revocation.Reason(r.Reason) // An older program kept any secret in it.
@@ -263,17 +276,6 @@ func readRecords(dir string, clusters ...string) (records map[string]record, dam
 		}
 	}
 	return records, damaged, nil
-}
-
-// MayHaveConfirmed reports that the directory may keep the set of an earlier revoke with one of these roots.
-func MayHaveConfirmed(dir, cluster string, roots []string) bool {
-	records, damaged, err := readRecords(dir, cluster)
-	for _, r := range records {
-		if slices.ContainsFunc(r.Epochs, func(ref Ref) bool { return slices.Contains(roots, ref.Root) }) {
-			return true
-		}
-	}
-	return err != nil || len(damaged) > 0
 }
 
 // checkOverlap catches a list that was edited between an interruption and the next run.

@@ -215,17 +215,15 @@ func (c *Cache) awaitKeys() error {
 	return nil
 }
 
-// KeysInDoubt reports that the node refuses every key because the control group may be on old disks.
-func (c *Cache) KeysInDoubt() bool {
-	l := c.lease.Load()
-	return l.isSuspect() && l.holds(time.Now())
-}
+// KeysInDoubt reports that the control group, when it last answered, may have been on old disks. That outlasts the
+// lease, since the group may have kept a revoke before it fell silent.
+func (c *Cache) KeysInDoubt() bool { return c.lease.Load().isSuspect() }
 
 // AuthorizeInDoubt returns a name only while keys are in doubt, and only if the control group's disks give the key the
 // role. The version is that of the state that says so.
 func (c *Cache) AuthorizeInDoubt(key string, role access.Role) (actor string, version uint64) {
 	version = c.State().Version
-	if c.KeysInDoubt() {
+	if l := c.lease.Load(); l.isSuspect() && l.holds(time.Now()) {
 		if actor, err := c.AuthorizeLastKnown(key, role); err == nil {
 			return actor, version
 		}

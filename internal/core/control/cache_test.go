@@ -185,6 +185,26 @@ func TestASuspectGroupNeitherAcceptsAKeyNorDeniesOne(t *testing.T) {
 	})
 }
 
+func TestOnlyAGroupThatFellSilentWhileItWaitedLeavesKeysInDoubt(t *testing.T) {
+	for _, waited := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			g, c := newSoloGroup(t, emptyDB(t)), newCache(t, t.TempDir())
+			g.run(func() { g.suspect = waited })
+			follow(t, c, g)
+			time.Sleep(time.Second)
+			g.run(func() { g.cutOff = true })
+			time.Sleep(2 * KeyLease)
+			if actor, _ := c.AuthorizeInDoubt(operatorKey, access.Operator); actor != "" || c.KeysInDoubt() != waited {
+				t.Errorf("waited: %t; keys in doubt: %t; accepted without a lease: %q", waited, c.KeysInDoubt(), actor)
+			}
+			g.run(func() { g.suspect, g.cutOff = false, false })
+			if time.Sleep(KeyLease); c.KeysInDoubt() {
+				t.Error("the doubt outlasts the group's return")
+			}
+		})
+	}
+}
+
 func TestACallWaitsForAGroupThatIsSoonCleared(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, c := newSoloGroup(t, emptyDB(t)), newCache(t, t.TempDir())

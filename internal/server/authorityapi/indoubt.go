@@ -98,16 +98,18 @@ func (a *Server) keepRevoke(ctx context.Context, r *apiv1.RevokeRequest, refusal
 		return refusal
 	}
 	// A shard that waits gives no final refusal, so the search for a misspelt root would only end with its retries.
-	ctx, cancel := context.WithTimeout(ctx, idWait)
+	ctx, cancel := context.WithTimeout(context.WithValue(ctx, doubtKey{}, &doubt{}), idWait)
 	defer cancel()
 	var roots []ident.Root
 	var err error
 	switch {
 	case allHaveEpochs(r.Roots):
 		roots = distinct(rootsOf(r.Roots))
-		err = a.checkExist(ctx, roots)
+		if err = a.checkExist(ctx, roots); err == nil {
+			err = a.tieID(ctx, r, roots)
+		}
 	case a.staysInOneShard(r):
-		roots, err = a.allTargets(context.WithValue(ctx, doubtKey{}, &doubt{}), r, actor)
+		roots, err = a.allTargets(ctx, r, actor)
 	}
 	if err != nil || len(roots) == 0 {
 		return refusal

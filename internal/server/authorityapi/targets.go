@@ -112,11 +112,16 @@ func (a *Server) claimID(ctx context.Context, r *apiv1.RevokeRequest) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, idWait)
 	defer cancel()
-	// Exact epochs mean the same whichever key names them.
-	_, err := a.fix(ctx, pinClaim{requestID: r.RequestId, selector: digestSelector(r, named)}, nil)
+	err := a.tieID(ctx, r, named)
 	if err != nil && reason.Of(err) != reason.KeyReused {
 		return errIDUnchecked
 	}
+	return err
+}
+
+// tieID names no key, since exact epochs mean the same whichever key names them.
+func (a *Server) tieID(ctx context.Context, r *apiv1.RevokeRequest, named []ident.Root) error {
+	_, err := a.fix(ctx, pinClaim{requestID: r.RequestId, selector: digestSelector(r, named)}, nil)
 	return err
 }
 
