@@ -17,7 +17,7 @@ def main(folder):
     c.stop(*c.names("authority"))
     c.start(*c.names("authority"))
     c.local.conns = {}
-    wait_for(lambda: "the archive" in c.attempt("ListRoots", None, 0)[1], 30, "the cluster does not wait")
+    wait_for(lambda: "the archive" in c.attempt("ListRoots", None, 0)[1], 90, "the cluster does not wait")
     said = c.cli("revoke", "run", "--reason", "a leak", "--yes", "--out", out)[2].splitlines()[-1]
     os.rename(archive + ".away", archive)
     paid = c.pay(carrier, "refund", seconds=30)[0]

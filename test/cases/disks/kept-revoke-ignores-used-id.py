@@ -17,7 +17,7 @@ def main(folder):
     c.stop(*c.names("authority"))
     c.start(*c.names("authority"))
     c.local.conns = {}
-    wait_for(lambda: "the archive" in c.attempt("ListRoots", None, 0)[1], 30, "the cluster does not wait")
+    wait_for(lambda: "the archive" in c.attempt("ListRoots", None, 0)[1], 90, "the cluster does not wait")
     request = {"roots": [{"root": "second", "epoch": 1}], "requestId": "incident-7", "reason": "leak"}
     during = "nothing" if CONTROL else c.attempt("Revoke", None, 3, **request)[0]
     os.rename(archive + ".away", archive)

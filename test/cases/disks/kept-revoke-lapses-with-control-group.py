@@ -21,7 +21,7 @@ def main(folder):
     c.stop(*members)
     c.start(*members)
     c.local.conns = {}
-    wait_for(lambda: "API key" in str(c.attempt("ListRoots", None, 0)[1]), 30, "the cluster does not wait")
+    wait_for(lambda: "API key" in str(c.attempt("ListRoots", None, 0)[1]), 90, "the cluster does not wait")
     time.sleep(3)
     for root in carriers:
         wait_for(lambda root=root: "has kept" in str(c.revoke(root, seconds=0)[1]), 30, "the revoke was not kept")

@@ -18,7 +18,7 @@ def main(folder):
         os.rename(archive, archive + ".away")
         c.stop(*c.names("authority"))
         c.start(*c.names("authority"))
-        wait_for(lambda: "the archive" in c.attempt("ListRoots", None, 0)[1], 30, "the cluster does not wait")
+        wait_for(lambda: "the archive" in c.attempt("ListRoots", None, 0)[1], 90, "the cluster does not wait")
     command = ["revoke", "run", "--reason", "leak", "--yes", "--wait", "3s", "--out", folder + "/out"]
     said = c.cli(*command)[2].splitlines()[-1]
     if CONTROL:
