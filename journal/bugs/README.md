@@ -12,6 +12,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [An edit that drops a write which the API turned away doubles the next write](adapters/edit-that-drops-unsent-write-doubles-the-next.md) | open |
 | [An edited node's changed writes need a quadratic number of requests](adapters/edited-nodes-writes-take-quadratic-time.md) | open |
 | [A failed write gives its key to another that differs only by a header](adapters/failed-write-gives-key-to-other-accounts.md) | open |
+| [A retried Python node that had left its subgraph's stream gets only the rest of that stream](adapters/node-that-leaves-stream-skips-subgraphs-step.md) | open |
 | [A job's retry doubles a write when its agent's parallel calls come in another order](adapters/parallel-tools-double-write-in-retry.md) | open |
 | [A resumed subgraph repeats its finished writes if its delegate has another name](adapters/renamed-delegate-restarts-subgraph.md) | open |
 | [A resumed task gets the saved result of another call if its caller had been retried](adapters/retried-callers-task-waits-and-resumes.md) | open |
@@ -69,15 +70,16 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A guard dropped a settlement that got UNAUTHENTICATED](adapters/key-change-drops-settlement.md) | fixed |
 | [A Python write with key=None had no key](adapters/key-none-sends-write-without-key.md) | fixed |
 | [A lock file proved nothing about a killed process of Celery's pool](adapters/killed-pool-child-holds-revoke.md) | fixed |
+| [A retried Python node that had left its subgraph's stream orders twice](adapters/left-stream-doubles-running-write.md) | fixed |
 | [A retried node's agent orders twice if its input is a HumanMessage](adapters/message-object-doubles-retried-agents-write.md) | fixed |
 | [A stopped agent in a named delegate gets a new carrier when its node is retried](adapters/named-delegate-does-not-keep-agent-stopped.md) | fixed |
-| [A retried Python node that had left its subgraph's stream gets only the rest of that stream](adapters/node-that-leaves-stream-skips-subgraphs-step.md) | fixed |
 | [One GET was sent about 80 times](adapters/one-read-is-sent-a-hundred-times.md) | fixed |
 | [Celery's `send_task` raised TypeError for the option `app`](adapters/option-app-breaks-send-task.md) | fixed |
 | [A chain's later Celery task failed for good if the authority was away](adapters/outage-fails-chain-despite-retries.md) | fixed |
 | [An AI SDK agent's parallel tool calls with one id became one effect](adapters/parallel-calls-with-one-id-merge.md) | fixed |
 | [Subgraphs in parallel named delegates repeat their writes at a retry or a resumption](adapters/parallel-delegates-double-subgraphs-writes.md) | fixed |
 | [A run hung on a paused proxy, although it knew two healthy ones](adapters/paused-proxy-hangs-runs.md) | fixed |
+| [A Celery chord of plain tasks is refused where an application's tasks are fenced by default](adapters/plain-chord-is-refused.md) | fixed |
 | [A fenced Celery task after a chord of plain tasks is accepted, and then lost](adapters/plain-chord-loses-fenced-task-after-it.md) | fixed |
 | [A Celery chain with a plain task between fenced ones stopped half way](adapters/plain-task-breaks-fenced-chain.md) | fixed |
 | [A job that polls a thread gets its first answer in every retry](adapters/polling-job-gets-its-first-answer.md) | fixed |
@@ -136,12 +138,15 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [With a trimmed history, the AI SDK's second approved call fails with KEY_REUSED](adapters/trimmed-history-breaks-approval-policy.md) | fixed |
 | [An AI SDK agent that trimmed its history skipped its later writes](adapters/trimmed-history-skips-writes.md) | fixed |
 | [A BullMQ job lost its carrier when its producer updated it](adapters/updated-job-loses-its-carrier.md) | fixed |
+| [A failed write that a second wrapped function sends again gets a new key, and acts twice](adapters/wrapped-fallback-doubles-unsettled-write.md) | fixed |
 
 ## archive
 
 | bug | status |
 |---|---|
 | [An idle group repairs a loss in the store only once every group answers](archive/idle-group-waits-to-repair.md) | open |
+| [A root whose revoke was kept acts after a second restart](archive/kept-revoke-loses-race-after-restart.md) | open |
+| [`rootfence revoke` sends nothing to a waiting shard if another of its roots answers](archive/revoke-command-skips-waiting-shard.md) | open |
 | [With the store down, a stop with an abandoned permit stayed pending and named no wait](archive/abandoned-stop-stays-pending.md) | fixed in part |
 | [An acknowledged stop was answered as forced once its root was archived or restored](archive/acknowledged-stop-turns-forced.md) | fixed in part |
 | [A member that stayed up, and lagged, let two rolled-back members skip the check](archive/lagging-member-clears-rollback.md) | fixed in part |
@@ -170,6 +175,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The query of a job's URL from 0.3.0 reached the archive](archive/control-log-archives-old-job-query.md) | fixed |
 | [Decay goes unseen, and rows of version 1 are only partly checked](archive/decay-and-first-format.md) | fixed |
 | [One down partition kept a whole shard out of the restore points](archive/down-partition-stops-restore-points.md) | fixed |
+| [`rootfence revoke ROOT` is not kept if its folder has an earlier revoke of that root](archive/earlier-revoke-keeps-command-from-being-kept.md) | fixed |
 | [A restore that met a full disk blocked every later one](archive/failed-claim-blocks-restore.md) | fixed |
 | [A forced stop was acknowledged once its birth root was archived](archive/forced-stop-turns-acknowledged.md) | fixed |
 | [A node never stopped while the archive's directory hung](archive/hung-directory-blocks-stop.md) | fixed |
@@ -179,6 +185,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A restore forgot which keys had used a live root](archive/issuer-lost-in-restore.md) | fixed |
 | [The control group never tells a sender that it has recorded the revoke of a key](archive/kept-key-revoke-is-repeated-for-ever.md) | fixed |
 | [A kept revoke cut epochs that began after its call had ended](archive/kept-revoke-cuts-newer-epoch.md) | fixed |
+| [A revoke that ends as `KEY_REUSED` has cut its root](archive/kept-revoke-ignores-used-id.md) | fixed |
+| [A root whose revoke was kept acts while the control group has no leader](archive/kept-revoke-lapses-with-control-group.md) | fixed |
 | [One root's kept revoke stopped its whole shard](archive/kept-revoke-stalls-other-roots.md) | fixed |
 | [A leaked key cut roots after its own revoke had been kept](archive/key-outruns-its-kept-revoke.md) | fixed |
 | [A restore that is killed after its claim cannot be finished or repeated](archive/killed-restore-leaves-no-cluster-file.md) | fixed |
@@ -213,6 +221,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A rebind that was refused as `TOO_LARGE` happens later, and its carrier outlives the revoke](archive/refused-rebind-lands-later.md) | fixed |
 | [A rehearsed cluster claimed the archive of its silent original](archive/rehearsal-claims-silent-original.md) | fixed |
 | [A leaked key that was removed from the trust file was believed again](archive/removed-key-comes-back.md) | fixed |
+| [The repeat of a kept `rootfence revoke` cuts a newer epoch](archive/repeated-revoke-command-cuts-newer-epoch.md) | fixed |
 | [While the store fails, a repeated stop names a later root's revoke](archive/repeated-stop-names-later-roots-revoke.md) | fixed |
 | [A restart put the note of a move into a backup at the archive's old place](archive/restart-notes-backup-at-old-place.md) | fixed |
 | [After a restore, a stop was acknowledged while a child's call could still land](archive/restore-acknowledges-stop-with-childs-open-call.md) | fixed |
@@ -284,6 +293,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A bundle was called whole although it lacked a stopped carrier with an unknown outcome](authority/finished-carriers-stop-is-in-no-bundle.md) | fixed |
 | [A search for a root that had finished found none of its incidents](authority/finished-root-hides-its-incident.md) | fixed |
 | [The certificate of a forced partial stop verifies as quiescent](authority/forced-partial-stop-verifies-quiescent.md) | fixed |
+| [A verifier that follows the format's page refuses a partial stop's certificate](authority/format-page-lacks-partial-stops.md) | fixed |
 | [A rebound carrier's step was refused as soon as its new root was full](authority/full-new-root-refuses-step.md) | fixed |
 | [A stop stayed half done for good, and its carrier went on committing](authority/half-done-stop-calls-live-carrier-revoked.md) | fixed |
 | [A Resume that had ended nothing got OVERRULED](authority/idle-resume-is-overruled.md) | fixed |
@@ -612,22 +622,29 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [A unique job never passes to a duplicate beyond its 200th heir](postgres-and-river/late-duplicate-leaves-no-heir.md) | open |
+| [An outage still loses the later follow-ups of a job that has acted](postgres-and-river/outage-times-out-follow-ups.md) | open |
 | [Behind PgBouncer, a stopped process holds up a revoke](postgres-and-river/pgbouncer-stopped-holder-holds-revoke.md) | open |
 | [A plugin that encrypts arguments made a repeated insert act twice](postgres-and-river/plugin-makes-repeated-insert-act-twice.md) | open |
 | [A slow COMMIT behind a full PgBouncer is rolled back](postgres-and-river/slow-commit-behind-full-pooler.md) | open |
+| [The advice of KEY_REUSED loses a live agent's duplicate](postgres-and-river/advised-cancel-loses-heirs-job.md) | fixed in part |
 | [A refused follow-up held the revoke that had refused it](postgres-and-river/follow-up-insert-holds-revoke.md) | fixed in part |
 | [A rebound agent's unique job ran twice](postgres-and-river/rebound-parents-unique-job-runs-twice.md) | fixed in part |
+| [A stopped carrier's unique job swallowed a live sibling's insert](postgres-and-river/stopped-siblings-unique-job-swallows-insert.md) | fixed in part |
 | [A suspension spent a River job's attempt](postgres-and-river/suspension-spends-jobs-attempt.md) | fixed in part |
 | [A COMMIT that was cancelled before its standby had it was confirmed](postgres-and-river/cancelled-commit-before-standby.md) | fixed |
 | [A guard's Close did not order its settlements before its return](postgres-and-river/close-without-ordering.md) | fixed |
 | [pgguard rolls back a COMMIT that waits 10 s for a lock, though nothing is revoked](postgres-and-river/commit-that-waits-for-lock-fails.md) | fixed |
 | [An old primary's permits starved the resolver](postgres-and-river/failover-starves-resolver.md) | fixed |
+| [A unique job that passes to a duplicate skips the steps that were done for the stopped parent](postgres-and-river/heir-skips-resumable-steps.md) | fixed |
 | [An insert that was repeated across the upgrade acted twice](postgres-and-river/insert-repeated-across-upgrade-acts-twice.md) | fixed |
 | [A job that failed at an old worker was cancelled by a new one](postgres-and-river/job-retried-by-other-release-is-cancelled.md) | fixed |
+| [A stop in a unique job's last attempt loses the live duplicate](postgres-and-river/last-attempts-stop-loses-heir.md) | fixed |
 | [A process that died while PostgreSQL hung left a permit for a person](postgres-and-river/pg-hang-and-restart-needs-person.md) | fixed |
 | [Work that commits in plain pgx never committed under pgguard](postgres-and-river/pg-ordinary-work-never-commits.md) | fixed |
 | [The mark failed effects behind a busy PgBouncer](postgres-and-river/pgbouncer-queue-fails-marked-effects.md) | fixed |
 | [A rebound agent's unique job was lost with its former root](postgres-and-river/rebound-agents-unique-job-is-lost.md) | fixed |
+| [A unique job runs twice in the root that its duplicate was rebound to](postgres-and-river/rebound-heir-runs-unique-job-twice.md) | fixed |
 | [A refused follow-up let a revoke be acknowledged while a call was under way](postgres-and-river/refused-insert-acknowledges-call-under-way.md) | fixed |
 | [A retry at a worker of another release sent another upstream key](postgres-and-river/retry-at-other-release-changes-upstream-key.md) | fixed |
 | [A River job completed without the rest of its worker](postgres-and-river/river-job-completes-without-its-rest.md) | fixed |
@@ -644,7 +661,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A resolver of another role did not cancel a slow COMMIT](postgres-and-river/signalling-resolver-leaves-slow-commit.md) | fixed |
 | [pgguard hung on a connection that fell silent at COMMIT](postgres-and-river/silent-connection-hangs-commit.md) | fixed |
 | [pgguard rolled back every COMMIT that took over 10 s](postgres-and-river/slow-commit-never-commits.md) | fixed |
-| [A stopped carrier's unique job swallowed a live sibling's insert](postgres-and-river/stopped-siblings-unique-job-swallows-insert.md) | fixed |
+| [A unique job spends a second on each stopped duplicate](postgres-and-river/stopped-heirs-delay-unique-job.md) | fixed |
 | [A suspension made a job with one attempt act twice](postgres-and-river/suspension-repeats-jobs-effect.md) | fixed |
 | [Two promotions gave one identity](postgres-and-river/two-promotions-one-identity.md) | fixed |
 | [A unique job ran twice under one root](postgres-and-river/unique-job-runs-twice-under-one-root.md) | fixed |
