@@ -29,4 +29,42 @@ The same comparison was made with fef0b5c8, which also syncs `last-batch` before
 
 No run had a violation, a failed effect or a late generator, and all six missed a goal for speed. The long stalls did not come again.
 **The fixes cost about 1 ms on the median effect, 3 ms on the median certificate, and 2% to 11% more CPU.** Three pairs make those figures rough, and the new code always ran second.
-`sink-paused` and `sink-cut-off` were not run again.
+`sink-paused` and `sink-cut-off` were not run at that commit.
+
+## Under faults, and through edges
+
+Commit c7ae9576 includes 26bf3dec, with which an edge refuses a call that it could not send within 1 s. It ran in turn with 879eaaa3, three times each and with no warm-up, on virtual machines of 32 AMD EPYC cores.
+Each commit ran its own drill, with the file's seed. The first two drills shared one machine, and the third had another.
+
+```sh
+bin/rootfence drill workloads/sink-paused.json
+bin/rootfence drill workloads/sink-cut-off.json
+bin/rootfence drill workloads/real-fleet.json --rate 50000
+```
+
+**None of the 18 runs had a violation or a failed effect.** A † marks a run that was late, and so proves nothing about speed.
+
+| | 879eaaa3 | c7ae9576 |
+|---|--:|--:|
+| `sink-paused`: CPU for each effect, µs | 44, 36, 37 | 42, 42, 41 |
+| a live effect outside the fault, p99 ms | 32, 17, 17 | 19, 20, 19 |
+| a certificate, p99 ms | 40, 36, 46 | 35, 39, 38 |
+| the slowest certificate, ms | 452, 492, 590 | 486, 509, 604 |
+| `sink-cut-off`: CPU for each effect, µs | 39, 40†, 40 | 44, 40†, 43 |
+| a live effect outside the fault, p99 ms | 19, 19†, 18 | 20, 19†, 20 |
+| a certificate, p99 ms | 69, 154†, 109 | 99, 179†, 105 |
+| the slowest certificate, ms | 447, 558†, 462 | 577, 599†, 588 |
+| attempts that a full sink refused with `OVERLOADED` | 12,125, 15,460†, 13,110 | 15,972, 18,404†, 16,835 |
+| seconds that the cores waited for their host, in both drills | 6, 2, 3 | 3, 3, 3 |
+| `real-fleet`: CPU for each effect, µs | 329†, 327†, 333 | 330, 330†, 335† |
+| a live effect, median ms | 23†, 22†, 20 | 24, 27†, 24† |
+| a live effect, p99 ms | 124†, 100†, 74 | 108, 113†, 102† |
+| a certificate, p99 ms | 48†, 42†, 55 | 47, 64†, 56† |
+| attempts that were refused with `OVERLOADED` | 0, 0, 0 | 0, 0, 0 |
+| seconds that the cores waited for their host | 30, 25, 5 | 10, 20, 4 |
+
+The two drills with faults met all their limits on both commits. By the medians, the new code took 9% to 12% more CPU in them.
+In `sink-cut-off`, its slowest certificate took about 130 ms longer, and sinks refused 28% more attempts, which were tried again. We did not look for the cause.
+
+Only `real-fleet` goes through edges. Its CPU did not change, and all six runs missed the goals for CPU and waits. Four were late, by less than 1 ms over the limit, so they do not settle whether the waits grew.
+It has no fault and no overload, so it shows only that edges refuse nothing for want of room at this load.
