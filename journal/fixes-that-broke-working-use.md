@@ -13,6 +13,7 @@ New testers then read each group of fixes and ran the same programs on 0.6.0 too
 | A new rule began before its remedy existed | [Jobs were no longer polled](bugs/proxy/upgrade-strands-allowed-job.md) before the cluster's version allowed the flag for them |
 | A retry's intent was guessed from its input | [A job's retry resumed its thread's turn](bugs/adapters/retried-job-repeats-agent.md), so polls got old answers and streams got nothing. It was undone |
 | A refusal went by the clock | [A new delegate was taken for a renamed one](bugs/adapters/renamed-delegate-restarts-subgraph.md) after 10 s, also beside a slow sibling. It was undone |
+| A mask hid what a program must read back | [A resolver was asked about a blotted path](bugs/proxy/resolver-gets-blotted-operation.md), and a certificate missed an effect |
 | Silence was taken for a stop | [A rehearsed cluster](bugs/archive/rehearsal-claims-silent-original.md) ended its original |
 
 **What worked.** Where the new bug was worse than the old one, the fix was undone, and the tester's script stayed as a guard for the next attempt.

@@ -111,3 +111,4 @@ These come from reading, unless they say otherwise.
 - While a new OAuth token waits for its first use, calls go with the rejected one, and a 401 that ends only with its connection then leaves its permit open. That was seen four times of four.
 - An MCP stream whose only event is an error with no id should leave its permit open. A `+` in another service's token makes a space count as part of a secret, which may hold back a stream's last words.
 - The independent check does not yet know a partial stop's `stop.rest` in its rules for `forced` and the verdict.
+- A limited key's stop of a carrier whose holder a restore has lost may be refused. The list of a backup's packs in `accepted-loss.json` has no bound.
