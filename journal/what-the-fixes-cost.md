@@ -68,3 +68,9 @@ In `sink-cut-off`, its slowest certificate took about 130 ms longer, and sinks r
 
 Only `real-fleet` goes through edges. Its CPU did not change, and all six runs missed the goals for CPU and waits. Four were late, by less than 1 ms over the limit, so they do not settle whether the waits grew.
 It has no fault and no overload, so it shows only that edges refuse nothing for want of room at this load.
+
+## Edges under a silent host
+
+The drill `failover-silent` ran three times each on 879eaaa3 and 2d5b29e6, alternately, on 32 cores, with 10,000 roots and 50,000 effects a second for 90 s. No run had a violation, and the CPU for each effect was the same.
+Of 4.5 million effects, the old commit failed 3, 2 and 2, and the new one 2, 1 and 5, so both miss the limit of none. The new commit's third run had two attempts refused with `OVERLOADED`, whose source was not recorded.
+Its slowest acknowledgements took 1,060, 610 and 661 ms, against 733, 657 and 746 ms. Three pairs cannot settle counts that are so small.

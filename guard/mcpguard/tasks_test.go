@@ -21,6 +21,7 @@ func TestTasks(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	forEach(t, cluster, "only a tool's result ends one", allSetups, tasksEnd)
+	forEach(t, cluster, "no other report ends one in a process", stdioSetups, tasksStayOpen)
 	forEach(t, cluster, "one is soon forgotten", []setup{httpStateless}, shortLivedTask)
 	forEach(t, cluster, "one outlasts its gateway", allSetups, taskOutlastsGateway)
 	forEach(t, cluster, "only its own gateway knows its helpers", stdioSetups, taskOfAnotherGateway)
@@ -82,6 +83,24 @@ func (r *rig) restart(t *testing.T, agents ...*agent) {
 	}
 }
 
+// A server may report each of these while the work goes on, as when the task's time to live ends.
+var unprovedEnds = []string{
+	`"status":"cancelled"`, `"status":"failed","error":` + rpcError(-32603), `"status":"failed","result":{}`,
+}
+
+func tasksStayOpen(t *testing.T, r *rig) {
+	for _, unproved := range unprovedEnds {
+		a := r.agent(t, r.version)
+		r.setTask(t, `"status":"working"`)
+		a.startTask("")
+		a.RevokeAndBeHeldUp()
+		r.setTask(t, unproved)
+		r.awaitPolls(t)
+		a.RevokeAndBeHeldUp()
+		a.Force()
+	}
+}
+
 func tasksEnd(t *testing.T, r *rig) {
 	for end, reference := range map[string]string{
 		`"status":"completed","result":{"content":[]}`:   "t1",
@@ -95,13 +114,12 @@ func tasksEnd(t *testing.T, r *rig) {
 		a.ask("tasks/get", task).says(t, `"status":"working"`, strings.Trim(task, "{}"))
 		r.agent(t, r.version).ask("tasks/get", task).expect(t, reason.NotFound)
 		a.RevokeAndBeHeldUp()
-		// A server may report each of these while the work goes on, as when the task's time to live ends.
-		for _, unproved := range []string{
-			`"status":"cancelled"`, `"status":"failed","error":` + rpcError(-32603),
-			`"status":"failed","result":{}`,
-		} {
-			r.setTask(t, unproved)
-			r.awaitPolls(t)
+		// A revoked root's process ends some seconds after such a report, and can then give no later result.
+		if !r.stdio {
+			for _, unproved := range unprovedEnds {
+				r.setTask(t, unproved)
+				r.awaitPolls(t)
+			}
 		}
 		a.RevokeAndBeHeldUp()
 		a.ask("tasks/get", task).expect(t, reason.Revoked)

@@ -34,7 +34,7 @@ func TestAWipedNodeFindsAClusterWhoseOtherNodesAreAllNew(t *testing.T) {
 		r.run(fmt.Sprintf("node add new-%s --like %[1]s", old))
 		r.serve("new-" + old)
 		r.awaitHealthy()
-		r.run(fmt.Sprintf("node replace %s new-%[1]s", old))
+		r.runBetweenElections(fmt.Sprintf("node replace %s new-%[1]s", old))
 		r.must(r.Kill(old))
 	}
 	r.wipe("tickets-0")

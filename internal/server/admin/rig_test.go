@@ -91,6 +91,20 @@ func (r *rig) run(command string) string {
 	return stdout
 }
 
+// runBetweenElections is run, but does as it is told if the command finds a group with no leader and changes nothing.
+func (r *rig) runBetweenElections(command string) {
+	r.t.Helper()
+	localtest.Eventually(r.t, func() error {
+		stdout, stderr, code := r.try(command)
+		if code != 0 && strings.Contains(stderr, "has no leader") && strings.Contains(stderr, "try again when") {
+			return errors.New(stderr)
+		} else if code != 0 {
+			r.t.Fatalf("%s exited %d:\n%s%s", command, code, stdout, stderr)
+		}
+		return nil
+	})
+}
+
 // refused runs a command that must fail, and say why.
 func (r *rig) refused(command, why string) {
 	r.t.Helper()
