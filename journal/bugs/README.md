@@ -146,6 +146,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 |---|---|
 | [An idle group repairs a loss in the store only once every group answers](archive/idle-group-waits-to-repair.md) | open |
 | [A root whose revoke was kept acts after a second restart](archive/kept-revoke-loses-race-after-restart.md) | open |
+| [A rehearsal of a live cluster's restore, if killed after its claim, is refused with advice that does not work](archive/killed-rehearsal-cannot-be-repeated.md) | open |
+| [A revoke that was sent during a wait for the archive cannot be repeated with another key](archive/other-key-cannot-repeat-unseen-revoke.md) | open |
 | [`rootfence revoke` sends nothing to a waiting shard if another of its roots answers](archive/revoke-command-skips-waiting-shard.md) | open |
 | [With the store down, a stop with an abandoned permit stayed pending and named no wait](archive/abandoned-stop-stays-pending.md) | fixed in part |
 | [An acknowledged stop was answered as forced once its root was archived or restored](archive/acknowledged-stop-turns-forced.md) | fixed in part |
@@ -1080,4 +1082,5 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The index called entries fixed whose own text left something open](tests/open-remainders-are-called-fixed.md) | fixed |
 | [Two tests of a refusal failed on a crowded machine](tests/refusals-in-tests-turn-unknown.md) | fixed |
 | [The simulator did not tell a replica that its node has an archive](tests/simulator-hides-archive-from-replica.md) | fixed |
+| [Two tests failed on a machine with a third of its cores](tests/tests-that-went-by-the-clock.md) | fixed |
 | [The upgrade test asked a new leader only once whether a permit may proceed](tests/upgrade-test-asks-new-leader-once.md) | fixed |
