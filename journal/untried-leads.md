@@ -112,3 +112,5 @@ These come from reading, unless they say otherwise.
 - An MCP stream whose only event is an error with no id should leave its permit open. A `+` in another service's token makes a space count as part of a secret, which may hold back a stream's last words.
 - The independent check does not yet know a partial stop's `stop.rest` in its rules for `forced` and the verdict.
 - A limited key's stop of a carrier whose holder a restore has lost may be refused. The list of a backup's packs in `accepted-loss.json` has no bound.
+- The record of a revoke that was sent during a wait for the archive stays in `--out` if that revoke took nothing, as for a misspelt root, so the folder is said to lack it. `--afresh` drops such a record without its epoch.
+- A River insert may be lost if the job's carrier and its parent's waiting heir are both stopped, and that parent inserts again beside another parent's live heir.

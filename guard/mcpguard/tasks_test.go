@@ -99,6 +99,20 @@ func tasksStayOpen(t *testing.T, r *rig) {
 		a.RevokeAndBeHeldUp()
 		a.Force()
 	}
+	// A live root keeps its process, which can still give the result.
+	a := r.agent(t, r.version)
+	r.setTask(t, `"status":"working"`)
+	a.startTask("")
+	r.setTask(t, unprovedEnds[0])
+	r.awaitPolls(t)
+	r.setTask(t, `"status":"completed","result":{"content":[]}`)
+	localtest.Eventually(t, func() error {
+		if len(a.rows()) == 0 {
+			return errors.New("the task is not settled")
+		}
+		return nil
+	})
+	a.expectOutcomes("committed")
 }
 
 func tasksEnd(t *testing.T, r *rig) {

@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/cli/incident"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -16,6 +17,11 @@ import (
 // It then describes nothing, but takes a revoke. Several roots need --epoch.
 // The result is nil if nothing was revoked.
 func (r *revokeCommand) revokeUnseen(command *cobra.Command, c *client.Client, ids []string) error {
+	for _, id := range ids {
+		if err := revocation.CheckNoSecret("a root's id", id); err != nil {
+			return fmt.Errorf("%w\nnothing was revoked", err)
+		}
+	}
 	ctx, epoch := command.Context(), *r.selection.epoch
 	request := &apiv1.RevokeRequest{Reason: r.reason, WaitMs: new(uint32)}
 	var plan *incident.Plan

@@ -264,6 +264,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A request that needed two archived epochs was never answered](archive/two-recalls-never-meet.md) | fixed |
 | [Four places took the store's state for granted](archive/unchecked-answers-of-the-store.md) | fixed |
 | [One unreadable page of the control group's log stopped all restore points](archive/unreadable-page-stops-points.md) | fixed |
+| [A revoke during a wait for the archive saved a pasted token](archive/unseen-revoke-saves-token.md) | fixed |
 | [A period's bundle lacked a revoked root that a restore had ended](archive/whole-bundle-lacks-restored-root.md) | fixed |
 
 ## authority
