@@ -93,7 +93,7 @@ func BenchmarkCommit(b *testing.B) {
 		for _, calls := range []int{1, 16, 256} {
 			b.Run(fmt.Sprintf("%s/batch=%d", way.name, calls), func(b *testing.B) {
 				var requests atomic.Int64
-				r := newRig(b, way.upstream, func(to *topology.Group, request proto.Message, reply replica.Reply) {
+				r := newRigOnTCP(b, way.upstream, func(to *topology.Group, request proto.Message, reply replica.Reply) {
 					// A real leader answers later, on another goroutine.
 					requests.Add(1)
 					if to.External {
@@ -117,7 +117,7 @@ func BenchmarkCommit(b *testing.B) {
 
 // BenchmarkUnaryCommit includes its client, whose cost cannot be left out.
 func BenchmarkUnaryCommit(b *testing.B) {
-	r := newRig(b, nil, answerOps)
+	r := newRigOnTCP(b, nil, answerOps)
 	server := httptest.NewServer(r.web)
 	defer server.Close()
 	request := &apiv1.CommitRequest{Token: r.token("root-1", "tickets"), Key: "key", Payload: make([]byte, 64)}
@@ -137,7 +137,7 @@ func BenchmarkUnaryCommit(b *testing.B) {
 
 func BenchmarkSpawn(b *testing.B) {
 	child := ident.Carrier{Birth: ident.NewRoot("root-12345", 1), Ordinal: 2}.Key()
-	r := newRig(b, nil, func(_ *topology.Group, request proto.Message, reply replica.Reply) {
+	r := newRigOnTCP(b, nil, func(_ *topology.Group, request proto.Message, reply replica.Reply) {
 		one := &pb.SpawnReply{Carriers: [][]byte{child}}
 		replies := make([]*pb.SpawnReply, len(request.(*pb.Spawns).Spawns))
 		for i := range replies {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/metadata"
 
@@ -33,7 +34,8 @@ type user struct {
 	*testing.T
 	cluster *local.Cluster
 	asJSON  bool
-	ctx     context.Context
+	// life ends with the test, or with its patience. ctx is life with the key.
+	life, ctx context.Context
 
 	admin                 apiv1.ClusterClient
 	authority             apiv1.AuthorityClient
@@ -41,13 +43,19 @@ type user struct {
 }
 
 func newUser(t *testing.T, cluster *local.Cluster, asJSON bool) *user {
-	u := &user{T: t, cluster: cluster, asJSON: asJSON, ctx: withKey(t.Context(), cluster.File.OperatorKey)}
+	// A context's deadline would be sent with each call, and shorten its waits.
+	life, giveUp := context.WithCancel(t.Context())
+	time.AfterFunc(patience, giveUp)
+	u := &user{T: t, cluster: cluster, asJSON: asJSON, life: life, ctx: withKey(life, cluster.File.OperatorKey)}
 	authority := u.dial("")
 	u.admin, u.authority = apiv1.NewClusterClient(authority), apiv1.NewAuthorityClient(authority)
 	u.tickets, u.mail, u.custom = apiv1.NewSinkClient(u.dial("tickets")), apiv1.NewSinkClient(u.dial("mail")),
 		apiv1.NewSinkClient(u.dial("custom"))
 	return u
 }
+
+// Context is for calls without a key.
+func (u *user) Context() context.Context { return u.life }
 
 // url returns a node of the service, or with "" of the authority.
 func (u *user) url(service string) string {
@@ -237,6 +245,6 @@ func TestCallsOutlastAPausedLeader(t *testing.T) {
 		revoked := u.revoke(&apiv1.RevokeRequest{Labels: u.labels(paused.Name), RequestId: paused.Name}).ok(t)
 		equal(t, "roots acknowledged", len(revoked.Revocations), len(roots))
 		got(0, cluster.Resume(paused.Name)).ok(t)
-		got(0, cluster.WaitReady(t.Context())).ok(t)
+		got(0, cluster.WaitReady(u.Context())).ok(t)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"google.golang.org/protobuf/proto"
 
@@ -51,57 +52,61 @@ func refusingRig(t *testing.T, refusal *reason.Error, answer proto.Message, fail
 
 func TestAKeyThatIsRefusedWhileItsShardAnswersGetsNoToken(t *testing.T) {
 	t.Parallel()
-	for _, refusal := range []*reason.Error{errKeyRevoked, reason.StaleView.Errorf("the lease has ended")} {
-		r, _ := refusingRig(t, refusal, &apiv1.RootEpoch{Root: "a", Epoch: 2}, nil)
-		request := &apiv1.ReauthorizeRequest{Root: "a", AfterEpoch: 1}
-		got(r.authority.Reauthorize(t.Context(), request)).fails(t, reason.OutcomeUnknown, "withheld")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		for _, refusal := range []*reason.Error{errKeyRevoked, reason.StaleView.Errorf("the lease has ended")} {
+			r, _ := refusingRig(t, refusal, &apiv1.RootEpoch{Root: "a", Epoch: 2}, nil)
+			request := &apiv1.ReauthorizeRequest{Root: "a", AfterEpoch: 1}
+			got(r.authority.Reauthorize(t.Context(), request)).fails(t, reason.OutcomeUnknown, "withheld")
+		}
+	})
 }
 
 func TestAKeyThatIsRevokedWhileItsCallWaitsGetsNoFurtherAttempt(t *testing.T) {
 	t.Parallel()
-	carrier := ident.Carrier{Birth: ident.NewRoot("a", 1), Ordinal: 1}
-	permit := permitid.ID{
-		Cluster: rigMap(t).Proto.ClusterId, Service: "mail", Carrier: carrier, Key: []byte("k"), Attempt: 1,
-	}.String()
-	for name, call := range map[string]func(context.Context, apiv1.AuthorityClient, reason.Reason){
-		"CreateRoot": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
-			got(c.CreateRoot(ctx, &apiv1.CreateRootRequest{Root: "a", Services: []string{"mail"}})).fails(t, want)
-		},
-		"Renew": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
-			got(c.Renew(ctx, &apiv1.RenewRequest{Root: "a", Epoch: 1})).fails(t, want)
-		},
-		"Rebind": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
-			request := &apiv1.RebindRequest{Carriers: []string{"a/1/1"}, ToRoot: "b", ToEpoch: 1}
-			got(c.Rebind(ctx, request)).fails(t, want)
-		},
-		"Resume": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
-			got(c.Resume(ctx, &apiv1.ResumeRequest{Roots: epochs(1, "a"), Suspension: 1})).fails(t, want)
-		},
-		"Unblock": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
-			got(c.Unblock(ctx, &apiv1.UnblockRequest{Labels: blockedLabels})).fails(t, want)
-		},
-		"SettlePermit": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
-			request := &apiv1.SettlePermitRequest{Permit: permit, Outcome: "failed", Note: "n"}
-			got(c.SettlePermit(ctx, request)).fails(t, want)
-		},
-		"AmendOutcome": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
-			got(c.AmendOutcome(ctx, &apiv1.AmendOutcomeRequest{
-				Service: "mail", Carrier: carrier.String(), Key: "k", Outcome: "failed", Note: "n",
-			})).fails(t, want)
-		},
-		"AbandonPermits": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
-			request := &apiv1.AbandonPermitsRequest{Permits: []string{permit}, Note: "n"}
-			got(c.AbandonPermits(ctx, request)).fails(t, want)
-		},
-	} {
-		// Only an attempt without an answer may have changed something.
-		for failure, want := range map[error]reason.Reason{
-			errNoLeader: reason.Unauthenticated, errLost: reason.OutcomeUnknown,
+	synctest.Test(t, func(t *testing.T) {
+		carrier := ident.Carrier{Birth: ident.NewRoot("a", 1), Ordinal: 1}
+		permit := permitid.ID{
+			Cluster: rigMap(t).Proto.ClusterId, Service: "mail", Carrier: carrier, Key: []byte("k"), Attempt: 1,
+		}.String()
+		for name, call := range map[string]func(context.Context, apiv1.AuthorityClient, reason.Reason){
+			"CreateRoot": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
+				got(c.CreateRoot(ctx, &apiv1.CreateRootRequest{Root: "a", Services: []string{"mail"}})).fails(t, want)
+			},
+			"Renew": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
+				got(c.Renew(ctx, &apiv1.RenewRequest{Root: "a", Epoch: 1})).fails(t, want)
+			},
+			"Rebind": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
+				request := &apiv1.RebindRequest{Carriers: []string{"a/1/1"}, ToRoot: "b", ToEpoch: 1}
+				got(c.Rebind(ctx, request)).fails(t, want)
+			},
+			"Resume": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
+				got(c.Resume(ctx, &apiv1.ResumeRequest{Roots: epochs(1, "a"), Suspension: 1})).fails(t, want)
+			},
+			"Unblock": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
+				got(c.Unblock(ctx, &apiv1.UnblockRequest{Labels: blockedLabels})).fails(t, want)
+			},
+			"SettlePermit": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
+				request := &apiv1.SettlePermitRequest{Permit: permit, Outcome: "failed", Note: "n"}
+				got(c.SettlePermit(ctx, request)).fails(t, want)
+			},
+			"AmendOutcome": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
+				got(c.AmendOutcome(ctx, &apiv1.AmendOutcomeRequest{
+					Service: "mail", Carrier: carrier.String(), Key: "k", Outcome: "failed", Note: "n",
+				})).fails(t, want)
+			},
+			"AbandonPermits": func(ctx context.Context, c apiv1.AuthorityClient, want reason.Reason) {
+				request := &apiv1.AbandonPermitsRequest{Permits: []string{permit}, Note: "n"}
+				got(c.AbandonPermits(ctx, request)).fails(t, want)
+			},
 		} {
-			r, requests := refusingRig(t, errKeyRevoked, nil, failure)
-			call(t.Context(), r.authority, want)
-			equal(t, "attempts of "+name, requests.Load(), 1)
+			// Only an attempt without an answer may have changed something.
+			for failure, want := range map[error]reason.Reason{
+				errNoLeader: reason.Unauthenticated, errLost: reason.OutcomeUnknown,
+			} {
+				r, requests := refusingRig(t, errKeyRevoked, nil, failure)
+				call(t.Context(), r.authority, want)
+				equal(t, "attempts of "+name, requests.Load(), 1)
+			}
 		}
-	}
+	})
 }

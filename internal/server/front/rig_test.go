@@ -9,8 +9,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -108,7 +110,36 @@ func rigMap(t testing.TB) *topology.Map {
 	return got(topology.New(m)).ok(t)
 }
 
-func newRig(t testing.TB, mail guard.Upstream, leaders script) *rig {
+// newRig is for a synctest bubble. The front's limits, such as five seconds of retries, then do not go by
+// the machine's speed.
+func newRig(t *testing.T, mail guard.Upstream, leaders script) *rig {
+	t.Helper()
+	// A bubble's clock stops with its test, and work that outlives its caller must have ended by then.
+	t.Cleanup(func() { time.Sleep(deadline) })
+	listener := bufconn.Listen(1 << 20)
+	connect := func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }
+	r := serveRig(t, listener, mail, leaders)
+	// A call that is never answered fails its test.
+	watchdog := time.AfterFunc(patience, r.calls.Stop)
+	t.Cleanup(func() { watchdog.Stop() })
+	r.use(dial(t, "passthrough:///rig", false, grpc.WithContextDialer(connect)))
+	return r
+}
+
+// newRigOnTCP is for benchmarks.
+func newRigOnTCP(b *testing.B, mail guard.Upstream, leaders script) *rig {
+	b.Helper()
+	listener := got(net.Listen("tcp", "127.0.0.1:0")).ok(b)
+	r := serveRig(b, listener, mail, leaders)
+	r.use(dial(b, listener.Addr().String(), false))
+	return r
+}
+
+func (r *rig) use(conn wire) {
+	r.conn, r.authority, r.sink = conn, apiv1.NewAuthorityClient(conn), apiv1.NewSinkClient(conn)
+}
+
+func serveRig(t testing.TB, listener net.Listener, mail guard.Upstream, leaders script) *rig {
 	t.Helper()
 	r := &rig{
 		routes: rigMap(t), script: leaders,
@@ -120,15 +151,12 @@ func newRig(t testing.TB, mail guard.Upstream, leaders script) *rig {
 	})
 	api := r.Server(rpcserver.Callers{}, "")
 	r.calls, r.web = api.GRPC, api
-	listener := got(net.Listen("tcp", "127.0.0.1:0")).ok(t)
 	life, stop := context.WithCancel(context.Background())
 	var running, serving sync.WaitGroup
 	running.Go(func() { r.Run(life) })
 	serving.Go(func() { _ = r.calls.Serve(listener) })
 	r.stop = func() { stop(); running.Wait() }
 	t.Cleanup(func() { r.stop(); r.calls.Stop(); serving.Wait() })
-	r.conn = dial(t, listener.Addr().String(), false)
-	r.authority, r.sink = apiv1.NewAuthorityClient(r.conn), apiv1.NewSinkClient(r.conn)
 	return r
 }
 

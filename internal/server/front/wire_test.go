@@ -24,7 +24,8 @@ import (
 	"github.com/rootfence/rootfence/reason"
 )
 
-const deadline = time.Minute
+// deadline bounds one wait, and patience all the calls of a test.
+const deadline, patience = time.Minute, 5 * time.Minute
 
 // wire is a connection on which every failure is a *reason.Error, whose header agrees with its details.
 type wire struct {
@@ -33,10 +34,10 @@ type wire struct {
 	url string
 }
 
-func dial(t testing.TB, url string, asJSON bool) wire {
+func dial(t testing.TB, url string, asJSON bool, options ...grpc.DialOption) wire {
 	t.Helper()
-	conn, err := grpc.NewClient(strings.TrimPrefix(url, "http://"),
-		append(rpc.DialOptions(), grpc.WithTransportCredentials(insecure.NewCredentials()))...)
+	options = append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	conn, err := grpc.NewClient(strings.TrimPrefix(url, "http://"), append(rpc.DialOptions(), options...)...)
 	if err != nil {
 		t.Fatal(err)
 	}
