@@ -1,6 +1,8 @@
 package httpguard_test
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -9,9 +11,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
 )
@@ -88,14 +92,36 @@ func TestTheEndOfObserveModeBreaksOffAnUpload(t *testing.T) {
 	r.observe(t)
 	request{line: "GET /"}.send(t, r.proxies[0], "")
 	upload := request{line: "PUT /files/1", body: strings.Repeat("x", 100_000) + "."}.text()
-	conn := must.Get(net.Dial("tcp", strings.TrimPrefix(r.proxies[0], "http://")))
-	defer conn.Close()
-	must.Get(io.WriteString(conn, strings.TrimSuffix(upload, ".")))
-	<-began
+	var conn net.Conn
+	// A proxy whose lease has lapsed refuses the upload for now.
+	localtest.Eventually(t, func() error {
+		attempt, answered := must.Get(net.Dial("tcp", strings.TrimPrefix(r.proxies[0], "http://"))), make(chan error, 1)
+		t.Cleanup(func() { attempt.Close() })
+		conn = attempt
+		must.Do(t, attempt.SetReadDeadline(time.Now().Add(time.Minute)))
+		if _, err := io.WriteString(attempt, strings.TrimSuffix(upload, ".")); err != nil {
+			return err
+		}
+		go func() {
+			status, err := bufio.NewReader(attempt).ReadString('\n')
+			answered <- errors.Join(fmt.Errorf("the upload did not reach the API, and got %q", status), err)
+		}()
+		select {
+		case <-began:
+			return nil
+		case err := <-answered:
+			return err
+		}
+	})
 	r.endObserving(t)
 	must.Get(io.WriteString(conn, "."))
-	if err := <-ended; err == nil {
-		t.Error("the API got the whole upload")
+	select {
+	case err := <-ended:
+		if err == nil {
+			t.Error("the API got the whole upload")
+		}
+	case <-time.After(2 * time.Minute):
+		t.Error("the upload is still open at the API")
 	}
 }
 

@@ -11,3 +11,5 @@ Status: fixed.
 **Fix.** Every test with scripted leaders now runs in a `synctest` bubble, over a connection in memory. Neither the tests' limits nor the front's go by the machine's speed any more, and no workload or assertion has changed. The calls of every test in the package end after five minutes. A gated upstream also opens when its test ends, since the cleanup would otherwise wait for it after a failure.
 
 **Cost.** Those tests no longer use TCP. The tests on real processes and the benchmarks still do.
+
+**The same mistake elsewhere.** `TestTheEndOfObserveModeBreaksOffAnUpload` waited without a bound for an upload that a proxy with a lapsed lease may refuse. This was found by reading. The test now sends the upload again after a refusal, and bounds both of its waits.
