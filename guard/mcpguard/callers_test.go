@@ -29,6 +29,7 @@ import (
 	"github.com/rootfence/rootfence/test/must"
 )
 
+// TestCallers runs alone, since it measures the heap.
 func TestCallers(t *testing.T) {
 	cluster := startCluster(t)
 	forEach(t, cluster, "no token reaches no server", allSetups, noToken)

@@ -19,6 +19,7 @@ import (
 )
 
 func TestOutcomes(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	forEach(t, cluster, "a whole answer is replayed", allSetups, wholeAnswers)
 	forEach(t, cluster, "an error may follow the tool's work", allSetups, errorsAfterActing)

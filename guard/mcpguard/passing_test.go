@@ -15,6 +15,7 @@ import (
 )
 
 func TestWhatPasses(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	forEach(t, cluster, "values pass exactly", allSetups, exactValues)
 	forEach(t, cluster, "a server that ends at a probe is started again",

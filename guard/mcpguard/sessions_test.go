@@ -17,6 +17,7 @@ import (
 )
 
 func TestSessions(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t)
 	forEach(t, cluster, "the server loses one", []setup{httpSessions}, lostSession)
 	forEach(t, cluster, "one with state ends with its gateway",

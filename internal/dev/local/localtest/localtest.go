@@ -95,7 +95,7 @@ func Start(t testing.TB, spec local.Spec) *local.Cluster {
 		spec.Binary = Binary(t)
 	}
 	// With GOFLAGS=-race the nodes are checked too, and a race in one must fail the test.
-	spec.Env = append(slices.Clip(spec.Env), "GORACE=halt_on_error=1")
+	spec.Env = append(slices.Clip(spec.Env), "GORACE="+os.Getenv("GORACE")+" halt_on_error=1")
 	// A restore asks at the addresses of a cluster that has stopped, so no other test may get those.
 	spec.KeepPorts = func(claim io.Closer) { t.Cleanup(func() { _ = claim.Close() }) }
 	cluster, err := local.Start(t.Context(), spec)
