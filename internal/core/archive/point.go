@@ -33,6 +33,8 @@ type Points struct {
 	Generation uint32
 	// Exact believes no key but the pinned ones. A key that was removed from them looks like one that is newer.
 	Exact bool
+	// Last, unless it is 0, hides the later points from Newest and Find.
+	Last uint64
 }
 
 // UnlistedAdvice is for what a key has signed that the pinned ones lead to, and that Exact does not believe.
@@ -45,7 +47,13 @@ func (ps Points) series() string { return GenerationFolder(ps.Generation) + "/" 
 func (ps Points) Name(number uint64) string { return numberedName(ps.series(), number) }
 
 // Newest returns the highest number that a point has, or 0.
-func (ps Points) Newest() (uint64, error) { return newestIn(ps.Store, ps.series()) }
+func (ps Points) Newest() (uint64, error) {
+	newest, err := newestIn(ps.Store, ps.series())
+	if ps.Last != 0 {
+		newest = min(newest, ps.Last)
+	}
+	return newest, err
+}
 
 // Point is a restore point whose signature has been checked.
 type Point struct {

@@ -147,7 +147,9 @@ func explainUnlisted(p *archive.Point, err error) error {
 }
 
 func (f folder) source(record *Record, pinned *certificate.Trust, r Restore) (*Source, error) {
-	newest, err := f.points().Newest()
+	points := f.pointsByFile(r.FollowKeys)
+	points.Last = r.rehearsedPoint(record.Cluster)
+	newest, err := points.Newest()
 	if err != nil {
 		return nil, err
 	}
@@ -162,7 +164,7 @@ func (f folder) source(record *Record, pinned *certificate.Trust, r Restore) (*S
 	}
 	if newest == 0 {
 		err = f.pieceTogether(s, record, pinned, r.Older, check)
-	} else if s.Point, err = f.findPoint(newest, pinned, r, check); err == nil {
+	} else if s.Point, err = f.findPoint(points, newest, pinned, r, check); err == nil {
 		s.Gaps, s.PassedOver = s.Restored(), s.Number < newest
 	}
 	if err != nil {
@@ -180,11 +182,25 @@ func (f folder) source(record *Record, pinned *certificate.Trust, r Restore) (*S
 	return s, f.noteMove(s, r)
 }
 
+// rehearsedPoint returns the number of the cluster's point that an interrupted rehearsal began from, or 0. That cluster
+// may have run on, and its later points are not in the plan. With Older or Also they stay in view, since the restore
+// must then say truly what it has passed over.
+func (r Restore) rehearsedPoint(cluster string) uint64 {
+	if r.Interrupted == nil || r.Older || len(r.Also) > 0 {
+		return 0
+	}
+	origin, err := savedOrigin(r.Interrupted) // Finish reports an error.
+	if err != nil || origin.TookOver || origin.Point.GetMap().GetClusterId() != cluster {
+		return 0
+	}
+	return origin.Point.Number
+}
+
 // findPoint passes over no point that is whole, and only needs keys that the trust file leads to.
 func (f folder) findPoint(
-	newest uint64, pinned *certificate.Trust, r Restore, check func(*archive.Point) error,
+	points archive.Points, newest uint64, pinned *certificate.Trust, r Restore, check func(*archive.Point) error,
 ) (*archive.Point, error) {
-	p, err := f.pointsByFile(r.FollowKeys).Find(pinned, r.Older, check)
+	p, err := points.Find(pinned, r.Older, check)
 	var taken uint64
 	if _, notWhole := errors.AsType[*archive.NotWholeError](err); err == nil {
 		taken = p.Number
@@ -394,8 +410,12 @@ func Finish(ctx context.Context, plan *config.Plan, source *Source) error {
 	from := originOf(origin)
 	if from.Cluster != source.Map.ClusterId || from.Point != source.Number ||
 		from.KnownUntilMs != source.KnownUntilMs() || origin.TookOver == source.rehearses() {
-		return errors.New("an interrupted restore began this directory, from another restore point or with other " +
-			"flags; repeat its command, or choose an empty directory")
+		anew := "an empty directory"
+		if source.CopiedTo != "" {
+			anew += " and an empty place for the new archive"
+		}
+		return fmt.Errorf("an interrupted restore began this directory, from another restore point or with other "+
+			"flags; repeat its command, or choose %s", anew)
 	}
 	if err := source.checkTakeover(ctx); err != nil {
 		return err

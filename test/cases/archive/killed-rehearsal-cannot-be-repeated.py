@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A rehearsal of a live cluster's restore is killed after it has claimed its new archive, and the cluster writes
 another restore point. The same command must finish it, or else follow its advice and work in an empty directory.
 With --control the cluster is stopped before the rehearsal, and so writes no further point."""
