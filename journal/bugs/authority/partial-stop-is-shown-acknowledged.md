@@ -12,5 +12,6 @@ Release 0.6.0 acknowledged such a stop outright, so this is what commit 336f9496
 
 **Still open.** The same carrier's stop under another root is acknowledged, although the descendant acts under the root of the partial stop, as test/cases/authority/birth-roots-stop-passes-partial-stop.py shows.
 An attempt had the partial stop keep its releases back, so that the other roots waited. The stopped carrier's spawns then no longer got `REVOKED`, and the other roots' revokes would have waited for the archive, so it was undone.
+The cause of this remainder is [not special to partial stops](birth-roots-stop-passes-open-call.md).
 
 **Test.** [The case](../../../test/cases/authority/partial-stop-is-shown-acknowledged.py).
