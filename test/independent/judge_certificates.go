@@ -89,7 +89,7 @@ func (j *judgement) judgeManifest(e *epoch, s *statement) {
 		j.flag(manifestIsComplete, "%s lists a carrier twice", e)
 	}
 	for _, c := range j.carriers {
-		if s.hasSealed(c.id) {
+		if s.hasSealed(c.id) || e.leavesOut(c) {
 			continue
 		}
 		parent := ""
@@ -114,7 +114,10 @@ func (j *judgement) judgeFinal(e *epoch, s *statement) {
 			j.flag(exportsAreCovered, "%s has a row whose attempt or amendment no digest covers: %v", e, r)
 		}
 	}
-	verdict, forced := "quiescent", false
+	verdict, forced := "quiescent", s.Stop.Rest == restForced
+	if forced {
+		verdict = bucketIndeterminate
+	}
 	for _, entry := range s.Carriers {
 		sum := sums[entry.ID]
 		j.count("carriers certified as "+entry.Bucket, 1)

@@ -12,6 +12,12 @@ import (
 // stopped is how a certificate marks a carrier that an earlier stop had taken.
 const stopped = "stopped"
 
+// A partial stop's certificate says with one of these how the cut has ended that took the other descendants.
+const (
+	restElsewhere = "elsewhere"
+	restForced    = "forced"
+)
+
 // stop is a carrier that an operator has named, under one of its roots. A seal names none.
 type stop struct {
 	named *carrier
@@ -39,6 +45,13 @@ func (e *epoch) mayList(id string) bool {
 	return final == nil || slices.ContainsFunc(final.Carriers, func(listed entry) bool { return listed.ID == id })
 }
 
+func (e *epoch) isPartial() bool { return e.final() != nil && e.final().Stop.Rest != "" }
+
+// leavesOut reports that a partial stop has left the carrier to another cut. It must list the named one.
+func (e *epoch) leavesOut(c *carrier) bool {
+	return e.isPartial() && c != e.stop.named && !e.mayList(c.id)
+}
+
 func (h *history) stopOf(named *carrier, under *epoch) *epoch {
 	if at := slices.IndexFunc(h.stops, func(e *epoch) bool { return e.stop == stop{named, under} }); at >= 0 {
 		return h.stops[at]
@@ -62,7 +75,12 @@ func (h *history) firstFor(c *carrier, e *epoch, time func(*epoch) instant) inst
 
 // cutFor returns the time until which the epoch surely gave the carrier its authority.
 func (h *history) cutFor(c *carrier, e *epoch) instant {
-	return h.firstFor(c, e, func(e *epoch) instant { return e.cutSent })
+	return h.firstFor(c, e, func(e *epoch) instant {
+		if e.leavesOut(c) {
+			return never
+		}
+		return e.cutSent
+	})
 }
 
 // endFor returns the time from which the carrier must not act under the epoch.
@@ -95,7 +113,7 @@ func (j *judgement) judgeStop(e *epoch) {
 	if final == nil {
 		return // That is flagged as a revoke that never finished.
 	}
-	if want := (stopStatement{under.root, under.number, named.id}); final.Stop != want {
+	if want := (stopStatement{under.root, under.number, named.id, j.restOf(e)}); final.Stop != want {
 		j.flag(stopsTakeTheirSet, "%s is the stop %v, and its certificate says %v", e, want, final.Stop)
 	}
 	for _, entry := range final.Carriers {
@@ -107,12 +125,34 @@ func (j *judgement) judgeStop(e *epoch) {
 		}
 	}
 	own := slices.DeleteFunc(slices.Clone(under.ledger), func(r *apiv1.Receipt) bool {
-		return !e.stop.takes(j.carrier(r.Carrier))
+		c := j.carrier(r.Carrier)
+		return !e.stop.takes(c) || e.leavesOut(c)
 	})
 	if summarize(own) != summarize(e.ledger) {
 		j.flag(stopsTakeTheirSet, "%s exports %d rows, and %s has %d of its carriers",
 			e, len(e.ledger), under, len(own))
 	}
+}
+
+// restOf returns what a partial stop must say of the descendants that it may lack. A whole stop has them, or else
+// the epoch's revoke. If that cut had not begun when the stop ended, the stop has no right to be partial.
+func (j *judgement) restOf(e *epoch) string {
+	if !e.isPartial() {
+		return ""
+	}
+	other := e.stop.under
+	for _, s := range j.stops {
+		if s.stop.under == e.stop.under && s.stop.takes(e.stop.named) && !s.isPartial() && s.cutSent < other.cutSent {
+			other = s
+		}
+	}
+	switch final := other.final(); {
+	case final == nil || other.cutSent > j.ends[e]:
+		return ""
+	case final.Forced:
+		return restForced
+	}
+	return restElsewhere
 }
 
 // judgeEndings checks what a final certificate says had become of each carrier before the cut.

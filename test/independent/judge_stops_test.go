@@ -30,7 +30,7 @@ func newStoppedSample() *stoppedSample {
 	helper := entry{ID: s.helper.id, Name: "helper", Parent: s.lead.id, Bucket: bucketAccepted, Ended: finished,
 		counts: counts{Accepted: 1}}
 	certify(s.stop, lead, helper)
-	s.stop.final().Stop = stopStatement{"a", 1, s.lead.id}
+	s.stop.final().Stop = stopStatement{Root: "a", Epoch: 1, Carrier: s.lead.id}
 	lead.Ended = stopped
 	certify(s.first, append(s.first.final().Carriers, lead, helper)...)
 	return s

@@ -77,6 +77,8 @@ type stopStatement struct {
 	Root    string
 	Epoch   uint32
 	Carrier string
+	// Rest is set only in a partial stop.
+	Rest string
 }
 
 func (s *statement) isStop() bool { return s.Stop != stopStatement{} }
