@@ -110,7 +110,6 @@ These come from reading, unless they say otherwise.
 - An accepted loss that 0.6.0 recorded has no list of the backup's packs, so one that is away for a moment counts as lost until the second `--accept-loss`. `kubernetes keep` does not finish a restore that was killed.
 - While a new OAuth token waits for its first use, calls go with the rejected one, and a 401 that ends only with its connection then leaves its permit open. That was seen four times of four.
 - An MCP stream whose only event is an error with no id should leave its permit open. A `+` in another service's token makes a space count as part of a secret, which may hold back a stream's last words.
-- The independent check does not yet know a partial stop's `stop.rest` in its rules for `forced` and the verdict.
 - A limited key's stop of a carrier whose holder a restore has lost may be refused. The list of a backup's packs in `accepted-loss.json` has no bound.
-- The record of a revoke that was sent during a wait for the archive stays in `--out` if that revoke took nothing, as for a misspelt root, so the folder is said to lack it. `--afresh` drops such a record without its epoch.
+- If the cluster still waits for the archive, or waits again, `--afresh` drops the record of a revoke that was sent during a wait without its epoch.
 - A River insert may be lost if the job's carrier and its parent's waiting heir are both stopped, and that parent inserts again beside another parent's live heir.

@@ -62,6 +62,8 @@ func (r *revokeCommand) revokeUnseen(command *cobra.Command, c *client.Client, i
 		return fmt.Errorf("the revoke was taken while the cluster waited for the archive; %s", next)
 	case why.Uncertain():
 		return fmt.Errorf("%w\n%s", err, next)
+	case plan != nil:
+		_ = plan.Refused() // A record that stays only makes the directory ask for this revoke again.
 	}
 	return nil
 }

@@ -38,10 +38,14 @@ func (p *Plan) Answered(states Epochs) error {
 	return p.Confirm()
 }
 
-// Refused takes back what ConfirmStop has noted.
+// Refused takes back what ConfirmStop, or the plan of an unseen revoke, has noted.
 func (p *Plan) Refused() error {
 	if !p.provisional {
 		return nil
+	}
+	if p.displaced != nil {
+		p.record = *p.displaced
+		return p.Confirm()
 	}
 	return os.Remove(p.path)
 }

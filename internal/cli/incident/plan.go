@@ -89,8 +89,10 @@ type Plan struct {
 	request Request
 	record  record
 	path    string
-	// provisional says that ConfirmStop has made the file.
+	// provisional says that the file is written before anything is known of the revoke, so that Refused takes it back.
 	provisional bool
+	// displaced is what such a file has replaced, or nil.
+	displaced *record
 	// patience is that of the next search.
 	patience time.Duration
 }
@@ -127,6 +129,8 @@ func NewPlan(ctx context.Context, c *client.Client, request Request) (*Plan, err
 	if len(now) == 0 {
 		return nil, request.whyNothing(ctx, c)
 	}
+	// An epoch that an unseen revoke took stays in the incident. Afresh is the way out if that cannot be learnt.
+	earlier, _ = earlier.seen(ctx, c)
 	p.record = record{
 		Version: recordVersion, Cluster: cluster, Reason: request.Reason, ConfirmedAt: time.Now().UTC(),
 		Replaced: earlier.everyEpoch(), Unreached: unreached,

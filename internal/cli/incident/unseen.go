@@ -3,6 +3,7 @@ package incident
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
+	"github.com/rootfence/rootfence/reason"
 )
 
 // unseen is a revoke of a root's newest epoch. The cluster ties the request id to the epoch that it takes.
@@ -20,7 +22,8 @@ type unseen struct {
 }
 
 // NewUnseenPlan is for the newest epoch of one root, while the cluster describes nothing. Confirm the plan, and then
-// revoke with the request id. The plan is nil if the request may mean epochs that an earlier run has confirmed.
+// revoke with the request id, and call Refused if that surely did nothing.
+// The plan is nil if the request may mean epochs that an earlier run has confirmed.
 func NewUnseenPlan(c *client.Client, request Request, root string) (_ *Plan, requestID string) {
 	cluster := c.Map().ClusterId
 	request.Reason, request.List = revocation.Reason(request.Reason), &List{meant: []string{Ref{Root: root}.key()}}
@@ -53,7 +56,49 @@ func NewUnseenPlan(c *client.Client, request Request, root string) (_ *Plan, req
 		Version: recordVersion, Cluster: cluster, Reason: request.Reason, ConfirmedAt: time.Now().UTC(),
 		Replaced: earlier.everyEpoch(), Unseen: &unseen{root, requestID},
 	}
+	if p.provisional = request.Dir != ""; found {
+		p.displaced = &earlier
+	}
 	return p, requestID
+}
+
+// SendToSilent sends the revoke of each root that was given as an argument with its epoch, and whose shard has not
+// described it. A shard that waits for the archive describes nothing, but takes such a revoke.
+// It works in the background, and no answer counts, since Extend reads the states once the shard gives them.
+// End stops it, but not before it has had firstPatience.
+func (p *Plan) SendToSilent(ctx context.Context, c *client.Client) (end func()) {
+	refs := p.request.List.silentArguments()
+	ctx, cancel := context.WithCancel(ctx)
+	earliest, done := time.Now().Add(firstPatience), make(chan struct{})
+	go func() {
+		defer close(done)
+		// Each has a call of its own, or a misspelt root would keep the others from being cut.
+		_ = each(ctx, len(refs), func(ctx context.Context, i int) error {
+			root := Epochs{{Root: refs[i].Root, Epoch: refs[i].Epoch}}
+			_, _ = Patiently(ctx, c.Revoke, revokeRequest(root, p.request.Reason, 0))
+			return nil
+		})
+	}()
+	return func() {
+		defer cancel()
+		defer time.AfterFunc(time.Until(earliest), cancel).Stop()
+		<-done
+	}
+}
+
+// silentArguments returns the ids that were given one by one with an epoch, and that Resolve could not ask about.
+// The list may be nil.
+func (l *List) silentArguments() (refs []Ref) {
+	if l == nil || l.source != "" {
+		return nil
+	}
+	for _, e := range l.entries {
+		ref := Ref{e.text, e.epoch}
+		if e.exact && e.epoch > 0 && len(e.secrets()) == 0 && slices.Contains(l.unasked, ref) {
+			refs = append(refs, ref)
+		}
+	}
+	return refs
 }
 
 // seen returns the record with the epoch that its unseen revoke took. If that took none, it is the newest.
@@ -61,9 +106,16 @@ func (r record) seen(ctx context.Context, c *client.Client) (record, error) {
 	if r.Unseen == nil {
 		return r, nil
 	}
-	preview, err := Patiently(ctx, c.Revoke, &apiv1.RevokeRequest{
-		Roots: []*apiv1.RootEpoch{{Root: r.Unseen.Root}}, RequestId: r.Unseen.RequestID, DryRun: true,
-	})
+	newest := []*apiv1.RootEpoch{{Root: r.Unseen.Root}}
+	preview, err := Patiently(ctx, c.Revoke,
+		&apiv1.RevokeRequest{Roots: newest, RequestId: r.Unseen.RequestID, DryRun: true})
+	if errors.Is(err, reason.KeyReused) {
+		// Only the key that sent the id may use it, but a root with one epoch leaves no doubt.
+		now, nowErr := Patiently(ctx, c.Revoke, &apiv1.RevokeRequest{Roots: newest, DryRun: true})
+		if nowErr == nil && now.Revocations[0].Epoch == 1 {
+			preview, err = now, nil
+		}
+	}
 	if err != nil {
 		return r, fmt.Errorf("an earlier run sent this revoke while the cluster waited for the archive, "+
 			"and it is not known which epoch that took (%w); give --epoch, or add --afresh for the newest", err)

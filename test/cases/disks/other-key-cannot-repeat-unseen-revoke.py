@@ -1,8 +1,10 @@
-# mark: open
+# mark: fixed
 """`rootfence revoke run` is sent while the cluster waits for the archive. After the wait, the same command is run with
 another revoker's key, and must give the certificate. With --control the repeat has the first key."""
 
 from rig import *
+
+RENEWED = "--renewed" in sys.argv
 
 
 def main(folder):
@@ -22,6 +24,8 @@ def main(folder):
     c.local.conns = {}
     state = lambda: c.attempt("GetRevocation", None, 30, root="run", epoch=1)
     wait_for(lambda: "'acknowledged': True" in str(state()), 30, "the first epoch was not revoked")
+    if RENEWED:
+        c.ask("Reauthorize", root="run", afterEpoch=1)
     code, _, err = c.cli(*command, key=None if CONTROL else other)
     return code != 0, f"the repeat exits {code}: {' '.join(err.split())}"
 

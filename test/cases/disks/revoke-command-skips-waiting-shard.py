@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """One shard waits for the archive. `rootfence revoke A B --epoch 1` names a root of that shard and one of a sound shard.
 Neither should act when the store returns. --control names only the root of the waiting shard."""
 
