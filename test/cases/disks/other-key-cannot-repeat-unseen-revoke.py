@@ -27,7 +27,9 @@ def main(folder):
     if RENEWED:
         c.ask("Reauthorize", root="run", afterEpoch=1)
     code, _, err = c.cli(*command, key=None if CONTROL else other)
-    return code != 0, f"the repeat exits {code}: {' '.join(err.split())}"
+    certified = any(name.endswith(".dsse.json") for name in os.listdir(folder + "/out"))
+    # The command also exits 1 to say that a newer epoch is live.
+    return not certified or (code != 0 and not RENEWED), f"the repeat exits {code}: {' '.join(err.split())}"
 
 
 run(main)
