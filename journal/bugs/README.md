@@ -146,13 +146,11 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 |---|---|
 | [An idle group repairs a loss in the store only once every group answers](archive/idle-group-waits-to-repair.md) | open |
 | [A root whose revoke was kept acts after a second restart](archive/kept-revoke-loses-race-after-restart.md) | open |
-| [A rehearsal of a live cluster's restore, if killed after its claim, is refused with advice that does not work](archive/killed-rehearsal-cannot-be-repeated.md) | open |
-| [A revoke that was sent during a wait for the archive cannot be repeated with another key](archive/other-key-cannot-repeat-unseen-revoke.md) | open |
-| [`rootfence revoke` sends nothing to a waiting shard if another of its roots answers](archive/revoke-command-skips-waiting-shard.md) | open |
 | [With the store down, a stop with an abandoned permit stayed pending and named no wait](archive/abandoned-stop-stays-pending.md) | fixed in part |
 | [An acknowledged stop was answered as forced once its root was archived or restored](archive/acknowledged-stop-turns-forced.md) | fixed in part |
 | [A member that stayed up, and lagged, let two rolled-back members skip the check](archive/lagging-member-clears-rollback.md) | fixed in part |
 | [A root acts after the wait for the archive, although its revoke came during the wait](archive/no-revoke-while-store-is-down.md) | fixed in part |
+| [A revoke that was sent during a wait for the archive cannot be repeated with another key](archive/other-key-cannot-repeat-unseen-revoke.md) | fixed in part |
 | [A restore lacked amendments from before the time that it called known](archive/restore-lacks-known-amendment.md) | fixed in part |
 | [A root that 0.6.0 restored with its revoke pending is logged as revoked twice](archive/restored-root-joins-second-incident.md) | fixed in part |
 | [After a restore, an `unknown` row cannot be amended](archive/restored-unknown-cannot-be-amended.md) | assumed |
@@ -191,6 +189,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A root whose revoke was kept acts while the control group has no leader](archive/kept-revoke-lapses-with-control-group.md) | fixed |
 | [One root's kept revoke stopped its whole shard](archive/kept-revoke-stalls-other-roots.md) | fixed |
 | [A leaked key cut roots after its own revoke had been kept](archive/key-outruns-its-kept-revoke.md) | fixed |
+| [A rehearsal of a live cluster's restore, if killed after its claim, is refused with advice that does not work](archive/killed-rehearsal-cannot-be-repeated.md) | fixed |
 | [A restore that is killed after its claim cannot be finished or repeated](archive/killed-restore-leaves-no-cluster-file.md) | fixed |
 | [A restore that is killed during its copy refuses the same command](archive/killed-restore-refuses-same-command.md) | fixed |
 | [A restore's "known until" fell far behind in rolling restarts](archive/known-until-lags.md) | fixed |
@@ -202,6 +201,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Losing generation.json ended the archive](archive/lost-claim-ends-archive.md) | fixed |
 | [After a change of leader, a pack that the store lost was not uploaded again](archive/lost-pack-after-restart.md) | fixed |
 | [`status` said that a restore point had been read back, after its store had gone](archive/lost-point-called-whole.md) | fixed |
+| [The folder keeps a revoke that took nothing, and forgets one that took an epoch](archive/misspelt-unseen-revoke-stays-in-folder.md) | fixed |
 | [A moved archive was called sound before it had the last packs](archive/move-called-sound-too-early.md) | fixed |
 | [The note of an archive's move refused good restores](archive/move-note-refused-good-restores.md) | fixed |
 | [A move of the archive that is taken back leaves a new node's rows at the other place](archive/move-taken-back-loses-new-nodes-rows.md) | fixed |
@@ -252,6 +252,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The retry of a redirected request got `KEY_REUSED` once its root was archived, or if its location was long](archive/retry-after-307-of-archived-root.md) | fixed |
 | [A node that missed a move of the archive wrote to the old place](archive/returning-node-writes-to-old-archive.md) | fixed |
 | [After a restore, a new carrier takes a lost carrier's id, and acts under a root whose revoke is acknowledged](archive/reused-carrier-id-acts-under-ended-root.md) | fixed |
+| [`rootfence revoke` sends nothing to a waiting shard if another of its roots answers](archive/revoke-command-skips-waiting-shard.md) | fixed |
 | [Revoking a key on old disks hid the control group's rollback](archive/revoke-hides-control-rollback.md) | fixed |
 | [Roots expired while a half-upgraded cluster waited for the archive](archive/roots-expire-midway-through-upgrade.md) | fixed |
 | [A second restore's claim stopped no old node](archive/second-restores-claim-stops-no-old-node.md) | fixed |
@@ -271,6 +272,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [A carrier's stop under one root is acknowledged while a descendant's call is open under another](authority/birth-roots-stop-passes-open-call.md) | open |
 | [No certificate just after an acknowledgement](authority/no-certificate-after-acknowledgement.md) | open |
 | [The list of incidents counts a finished root once for each stopped carrier](authority/incident-list-counts-late-stops.md) | fixed in part |
 | [A partial stop is shown as acknowledged while a descendant acts](authority/partial-stop-is-shown-acknowledged.md) | fixed in part |
@@ -1083,5 +1085,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The index called entries fixed whose own text left something open](tests/open-remainders-are-called-fixed.md) | fixed |
 | [Two tests of a refusal failed on a crowded machine](tests/refusals-in-tests-turn-unknown.md) | fixed |
 | [The simulator did not tell a replica that its node has an archive](tests/simulator-hides-archive-from-replica.md) | fixed |
+| [A test of a stream's bound hung on a slow machine](tests/stream-test-hung-on-a-slow-machine.md) | fixed |
 | [Two tests failed on a machine with a third of its cores](tests/tests-that-went-by-the-clock.md) | fixed |
 | [The upgrade test asked a new leader only once whether a permit may proceed](tests/upgrade-test-asks-new-leader-once.md) | fixed |
