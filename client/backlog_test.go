@@ -63,6 +63,7 @@ func (swallowingWire) Write(p []byte) (int, error) { return len(p), nil }
 func newSlowLink(t *testing.T, roundTrip time.Duration) *slowLink {
 	c := newClient(Config{})
 	t.Cleanup(func() { c.Close() })
+	c.watcher.armed.Store(true) // So it never wakes, and only pass sweeps.
 	l := &link{port: c.nodeAt("http://127.0.0.1:1").main, calls: map[uint32]*call{}, state: serving}
 	l.wire, l.quickest = swallowingWire{}, roundTrip
 	l.sending = writing // So only tick writes.
