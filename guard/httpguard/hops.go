@@ -129,7 +129,7 @@ func (x *exchange) endHop(response *http.Response, location string) (guard.Resul
 	if _, err := io.Copy(io.Discard, response.Body); err != nil {
 		return guard.Result{}, err
 	}
-	if !endIsProved(response, x.call.method) {
+	if !outbound.EndIsProved(response, x.call.method) {
 		return guard.Result{}, errOpenEnded
 	}
 	x.movedTo = location

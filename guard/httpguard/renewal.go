@@ -6,6 +6,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/guard/internal/outbound"
 )
 
 // A new OAuth token may have to wait a second for its first use. Any agent can provoke the 401 that has it fetched,
@@ -24,7 +25,7 @@ const (
 // mayRenew reports an answer that shows only that the token is dead, to a call that has had no such attempt.
 func (x *exchange) mayRenew(response *http.Response) bool {
 	return x.renewal == renewalUnneeded && response.StatusCode == http.StatusUnauthorized &&
-		endIsProved(response, x.call.method) && !x.namesJob(response)
+		outbound.EndIsProved(response, x.call.method) && !x.namesJob(response)
 }
 
 // endForRenewal reads the 401 to its end, since only that settles its permit.

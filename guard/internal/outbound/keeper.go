@@ -33,7 +33,7 @@ type Secrets struct {
 	file   file
 	// token is the OAuth access token, and rejected is set when an upstream answers it with 401.
 	token    string
-	rejected *atomic.Bool
+	rejected *rejection
 	// former has the secrets that these have replaced, which may still be valid, other proxies' tokens,
 	// and the secrets in the present URL, which an answer from an earlier one may quote.
 	former []entry

@@ -45,7 +45,7 @@ type grant struct {
 	settings map[string]string
 	// token is "" unless one may be sent. rejected is set when an upstream answers it with 401.
 	token    string
-	rejected *atomic.Bool
+	rejected *rejection
 	// refusal is why the cluster has refused to record the last token, or nil.
 	refusal error
 
@@ -58,6 +58,13 @@ type grant struct {
 	brief, telling <-chan struct{}
 	// untold is a token of which no peer has heard. The next try takes it, or unused ones would pile up.
 	untold *oauth2.Token
+}
+
+// rejection is set when an upstream answers a token with 401.
+type rejection struct {
+	atomic.Bool
+	// unproved is set first if that answer's end could not be proved. Each such answer leaves a permit open.
+	unproved atomic.Bool
 }
 
 func bearer(token string) entry { return entry{"Authorization", "Bearer " + token, secret} }
@@ -80,9 +87,10 @@ func (k *Keeper) grantFor(f file) *grant {
 
 // renew is renewGrant for the present file.
 // A token that got a 401 may still be good, so a request waits only briefly for the next. See IsBeingReplaced.
+// It waits until the next may be used if another 401 would leave its permit open, since it could not be sent again.
 func (k *Keeper) renew() <-chan struct{} {
 	done := k.renewGrant(k.grant, k.current)
-	if done != nil && k.grant.token != "" {
+	if done != nil && k.grant.token != "" && !k.grant.rejected.unproved.Load() {
 		return k.grant.brief
 	}
 	return done
@@ -178,7 +186,7 @@ func (k *Keeper) fetch(g *grant, s *Secrets, telling chan struct{}, token *oauth
 	// The pause begins with the try, so that it cannot outlast a token that lives for a second.
 	g.tried, g.renewAt, g.expiry = began, began.Add(life/2), began.Add(life)
 	if token.AccessToken != g.token {
-		g.token, g.rejected, g.expiries = token.AccessToken, new(atomic.Bool), append(g.expiries, g.expiry)
+		g.token, g.rejected, g.expiries = token.AccessToken, new(rejection), append(g.expiries, g.expiry)
 	}
 	// An endpoint may give the same token again.
 	g.rejected.Store(false)

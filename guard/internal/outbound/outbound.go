@@ -208,12 +208,20 @@ func (u *Upstream) RoundTripIf(request *http.Request, check func() error) (*http
 	b.ended.Store(b.content == http.NoBody)
 	response.Body = b
 	if response.StatusCode == http.StatusUnauthorized && u.secrets.rejected != nil {
+		if !EndIsProved(response, request.Method) {
+			u.secrets.rejected.unproved.Store(true)
+		}
 		u.secrets.rejected.Store(true)
 	}
 	if response.StatusCode >= http.StatusMultipleChoices && u.secrets.Signs() {
 		response.Body = withoutSignature(b, request)
 	}
 	return response, nil
+}
+
+// EndIsProved is false for a body that ends with its connection, since a connection that breaks looks the same.
+func EndIsProved(response *http.Response, method string) bool {
+	return response.ContentLength >= 0 || len(response.TransferEncoding) > 0 || method == http.MethodHead
 }
 
 // checkHeader refuses what cannot be sent, while that still proves that nothing was.

@@ -128,12 +128,10 @@ func (e *endpoint) exchange(
 		}
 		return reply, nil
 	}
-	// A body that only the closing of its connection ends may have been cut off.
-	delimited := response.ContentLength >= 0 || len(response.TransferEncoding) > 0
 	text, err := mcpwire.ReadAll(response.Body, bodiesOf(e.room, root))
 	reply.Text.Bytes = text.Bytes
 	handle(text)
-	if err != nil || reply.Response == nil && !delimited {
+	if err != nil || reply.Response == nil && !outbound.EndIsProved(response, http.MethodPost) {
 		text.Release()
 		return Reply{}, ErrNoAnswer
 	}
