@@ -63,7 +63,7 @@ func (all uniqueJobs) addHeirs(
 	}
 	for _, job := range jobs {
 		if row := standing[string(job.UniqueKey)]; row != nil && all[job].fence != nil && row.Kind == job.Kind {
-			if err := addHeir(ctx, rows, row, job); err != nil {
+			if err := all[job].fence.addHeir(ctx, rows, row, job); err != nil {
 				return err
 			}
 		}
@@ -71,8 +71,10 @@ func (all uniqueJobs) addHeirs(
 	return nil
 }
 
-// addHeir keeps one carrier of each parent and root, since a stop of that parent takes them all.
-func addHeir(ctx context.Context, rows table, row *rivertype.JobRow, duplicate *riverdriver.JobInsertFastParams) error {
+// addHeir keeps one live carrier of each parent and root, since a stop of that parent takes them all.
+func (f *Fence) addHeir(
+	ctx context.Context, rows table, row *rivertype.JobRow, duplicate *riverdriver.JobInsertFastParams,
+) error {
 	own, _, err := readMetadata(row)
 	if err != nil {
 		return err
@@ -85,11 +87,11 @@ func addHeir(ctx context.Context, rows table, row *rivertype.JobRow, duplicate *
 	if err := json.Unmarshal(row.Metadata, &s); err != nil {
 		return err
 	}
-	isKnown := func(c carrier) bool {
-		return c.Parent == heir.Parent && c.root() == heir.root() || c.ID != "" && c.ID == heir.ID
-	}
-	if len(s.Heirs) >= maxHeirs || isKnown(own) || slices.ContainsFunc(s.waiting(), isKnown) {
+	if len(s.Heirs) >= maxHeirs {
 		return nil
+	}
+	if known, err := f.hasStandIn(ctx, append([]carrier{own}, s.waiting()...), heir); known || err != nil {
+		return err
 	}
 	if !isSameJSON(row.EncodedArgs, duplicate.EncodedArgs) {
 		// An heir must not do what only the stopped parent has asked for.
@@ -100,6 +102,28 @@ func addHeir(ctx context.Context, rows table, row *rivertype.JobRow, duplicate *
 		_, err = rows.merge(ctx, row.ID, update)
 	}
 	return err
+}
+
+// hasStandIn reports whether a row's carriers include the heir, or one of its parent and root that has not ended.
+// Only the latest of those can be live, since each was added after the one before it had ended.
+func (f *Fence) hasStandIn(ctx context.Context, kept []carrier, heir carrier) (bool, error) {
+	if heir.ID != "" && slices.ContainsFunc(kept, func(c carrier) bool { return c.ID == heir.ID }) {
+		return true, nil
+	}
+	for _, c := range slices.Backward(kept) {
+		if c.Parent != heir.Parent || c.root() != heir.root() {
+			continue
+		}
+		if c.Spawn != nil || c.Sealed == "" {
+			return true, nil
+		}
+		ended, err := f.hasEnded(ctx, c)
+		if err != nil {
+			return false, inWorker(ctx, err)
+		}
+		return !ended, nil
+	}
+	return false, nil
 }
 
 // merge adds to a job's metadata. It waits for the row's lock, and returns the row as it is then.

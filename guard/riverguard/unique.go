@@ -165,18 +165,20 @@ func (f *Fence) checkStandIn(ctx context.Context, standing *rivertype.JobRow) er
 	if err != nil || standing.FinalizedAt != nil || own.Sealed == "" {
 		return err
 	}
-	carriers := []carrier{own}
-	// The parent of the job's own carrier leaves no heir, so it must not rely on another parent's.
-	p, _ := ctx.Value(parentKey{}).(parent)
-	if inserter, err := token.Parse(p.token); err == nil && inserter.Carrier.String() != own.Parent {
-		carriers = append(carriers, waitingHeirs(standing)...)
-	}
-	for _, c := range carriers {
-		found, err := f.check(ctx, &apiv1.CheckCarrierRequest{Token: c.Sealed, SealedFor: f.Service})
-		if !found.GetEnded() && !errors.Is(err, reason.Unauthenticated) {
+	for _, c := range append([]carrier{own}, waitingHeirs(standing)...) {
+		if ended, err := f.hasEnded(ctx, c); !ended {
 			return err
 		}
 	}
 	return reason.KeyReused.Errorf("a unique job is a duplicate of job %d, whose carrier %s has ended; "+
 		"roll this insert back, cancel that job, and insert again", standing.ID, own.ID)
+}
+
+// hasEnded reports whether the cluster says that a row's carrier has ended, or does not accept its token.
+func (f *Fence) hasEnded(ctx context.Context, c carrier) (bool, error) {
+	found, err := f.check(ctx, &apiv1.CheckCarrierRequest{Token: c.Sealed, SealedFor: f.Service})
+	if errors.Is(err, reason.Unauthenticated) {
+		return true, nil
+	}
+	return found.GetEnded(), err
 }

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A live agent's duplicate of a unique job must be worked, although the job's own parent follows KEY_REUSED's advice.
 
 `first` and `live` insert the job, and the job's carrier is stopped. `first` inserts it again, is told to cancel the

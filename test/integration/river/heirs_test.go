@@ -40,6 +40,34 @@ func TestAUniqueJobPassesToTheFirstLiveDuplicateWithItsArguments(t *testing.T) {
 	r.ran(1)
 }
 
+func TestAParentWhoseDuplicateWasStoppedLeavesOneMoreHeir(t *testing.T) {
+	for stopped, path := range []string{"rootfence_carrier,id", "rootfence_heirs,0,id"} {
+		t.Run(path, func(t *testing.T) {
+			r := start(t)
+			agents := r.Root("run", 3, service)
+			job := r.enqueue(agents[0], "first", onePerQueue)
+			r.enqueue(agents[1], "second", onePerQueue)
+			r.enqueue(agents[2], "third", onePerQueue)
+			r.StopCarrier(r.field(job, "metadata #>> '{"+path+"}'"))
+			r.enqueue(agents[stopped], "again", onePerQueue)
+			r.enqueue(agents[stopped], "once more", onePerQueue)
+			if heirs := r.field(job, "jsonb_array_length(metadata -> 'rootfence_heirs')::text"); heirs != "3" {
+				t.Fatalf("the row has %s heirs, want 3", heirs)
+			}
+			r.StopCarrier(agents[1-stopped].Id)
+			r.StopCarrier(agents[2].Id)
+			r.plainWorker(func(_ context.Context, job *river.Job[invoice]) error {
+				if job.Args.Customer != "again" {
+					t.Errorf("the job ran for %q, want the first duplicate after the stop", job.Args.Customer)
+				}
+				return nil
+			})
+			r.reaches(job, "state = 'completed'")
+			r.ran(1)
+		})
+	}
+}
+
 func TestAnHeirResumesOnlyWithTheSameArguments(t *testing.T) {
 	for customer, want := range map[string]string{"acme": "ship from 7", "globex": "reserve, ship from 0"} {
 		t.Run(customer, func(t *testing.T) {
