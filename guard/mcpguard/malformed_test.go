@@ -19,6 +19,7 @@ func TestMalformedAnswers(t *testing.T) {
 	forEach(t, cluster, "one that names its call ends the permit", allSetups, unreadableAnswers)
 	forEach(t, cluster, "one shares its line with other text", stdioSetups, answersAmongNoise)
 	forEach(t, cluster, "a line that only quotes the call ends nothing", stdioSetups, quotedCalls)
+	forEach(t, cluster, "a stream with only an error that has no id ends nothing", httpSetups, streamOfAnIDlessError)
 }
 
 // answering returns the beginning of an answer, up to its result.
@@ -69,6 +70,17 @@ func quotedCalls(t *testing.T, r *rig) {
 	a.RevokeAndBeHeldUp()
 	finish()
 	a.expectOutcomes("committed", "committed")
+}
+
+func streamOfAnIDlessError(t *testing.T, r *rig) {
+	a := r.agent(t, r.version)
+	// The stream ends with a comment in the place of its answer.
+	orders := `{"say":[{"jsonrpc":"2.0","id":null,"error":` + rpcError(-32600) + `}],"write":": the end\n\n"}`
+	a.call("k", orders, reason.OutcomeUnknown)
+	a.call("k", orders, reason.InProgress)
+	a.RevokeAndBeHeldUp()
+	a.Force()
+	r.expectCalls(t, 1)
 }
 
 func TestAFirstContactThatFailsSaysWhatToChange(t *testing.T) {

@@ -12,4 +12,4 @@ Release 0.6.0 has it too.
 
 **Cost.** If such a stream has only that error and then ends, the permit stays open, as for any stream that ends with no response.
 
-**Test.** [The case](../../../test/cases/connectors/idless-error-ends-running-call.py).
+**Test.** [The case](../../../test/cases/connectors/idless-error-ends-running-call.py). `TestMalformedAnswers` has the stream with only that error.
