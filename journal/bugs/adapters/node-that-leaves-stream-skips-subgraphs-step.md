@@ -10,4 +10,8 @@ It is new since 0.6.0, whose SDK begins the subgraph anew.
 
 **Failed attempt.** A slot was `paused` while its stream waited for its reader, and a paused slot resumed only if it had acted. But a subgraph's nodes may still run then, and a plain function's thread outlives the stream. Its write came after the retry had begun anew, which made [a silent double write](left-stream-doubles-running-write.md), so the change was undone. Catching `GeneratorExit` has the same fault, and Python may close the stream only after the retry has begun. A fix must know that none of the subgraph's nodes still runs.
 
+**Why no refusal serves.** At the retry, the slot of this scene and the slot of that double write look the same: both are `running`, and neither has written. To refuse such a retry would fail the nodes for which resuming is right, such as those that read only progress events and the final state. Telling them apart needs a count of the subgraph's running nodes, including threads that outlive the stream. The adapter has no hook at the end of an unwrapped node, and adding one has not been tried.
+
+**Why the old bug was worse.** To begin anew, as 0.6.0 does, makes that double write. It can happen to a node that handles its stream carefully, and the program cannot see it or prevent it, since the second write has a new key. With the present rule the fence repeats no effect. The node misses an update, so it does harm only if it goes on with a default in place of that update, and a node that checks for the update fails before it writes.
+
 **Test.** [The case](../../../test/cases/adapters/node-that-leaves-stream-skips-subgraphs-step.py).

@@ -15,4 +15,6 @@ The first version gave `INVALID` at once, which would have refused a fan-out who
 The second waited 10 s for the slot's owner, which is a guess by the clock. It refused [the sibling of a slow delegate](slow-delegate-gets-sibling-refused.md), and [a delegate that is named after a job's attempt](attempts-delegate-is-refused.md), as the guide advises. It also missed a subgraph that had ended and got another input.
 Programs that followed the guides failed, and the case had been changed to accept the refusal. So the refusal was undone, and the case has its first form again.
 
+A refusal at the end of the node, once the waiting slot is known to be unclaimed, would come after the repeated write. It would also fail a node that rightly skips a delegate in its resumption.
+
 **Test.** [The case](../../../test/cases/adapters/renamed-delegate-restarts-subgraph.py).

@@ -19,6 +19,7 @@ Temporal starts no child of a run that has closed, and a run that is open accept
 - Not to start the child, as in 0.6.0, loses it every time. A signal is lost only if it comes within two workflow tasks.
 - To start every detached child at the first refusal would leave it [without a token of its own](child-of-full-root-is-lost-despite-rebind.md), even if its parent waits for the resume. Such a child can be rebound alone on 0.6.0.
 - To start it from a client would make it no child, and a task that is tried again could not take the start back.
+- To refuse the signal is not possible. Temporal accepts a signal without asking the worker, unlike an update. To fail the workflow task would replay the same history, in which the code has returned before the signal. To fail the run would deliver no signal either, and would report finished work as failed.
 
 **Test.** [The case](../../../test/cases/connectors/detached-childs-start-loses-signal.py).
 [Another](../../../test/cases/connectors/closing-run-loses-update.py) tests the update and the order, and [a third](../../../test/cases/connectors/completing-run-loses-signal.py) shows what stays open.
