@@ -62,8 +62,6 @@ Testers of release 0.7.0 read these in the code, or saw them once, and made no s
 ## Clients and connectors
 
 - A `pgguard` transaction that is given to another service's guard is recorded under its own DB's service. `Prune` may then delete its row while the permit is open, and a resolver would void a committed attempt.
-- `decide` in guard/httpguard/permits.go believes a resolver's `failed` about a 202 whose job cannot be followed. docs/guides/http.md says that it does not, after "a success".
-- The gateway records a 303 to a `tools/call` as `committed`, and an error with no id on a call's stream as `refused`.
 - Python's and TypeScript's attempts get at most 8 s, where Go allows a bundle 20 ms more for each epoch.
 - A Go run's calls share one watch. A local activity that waits for a suspended service may keep a child's start waiting for up to 9 minutes after its root's resume.
 - An activity that a root's suspension refused goes on waiting while all its token's services are suspended, even if it calls none.
@@ -73,7 +71,6 @@ Testers of release 0.7.0 read these in the code, or saw them once, and made no s
 
 ## The adapters
 
-- Celery: an outage or a full root inside `_pass_over_plain_task` is swallowed, so the chain's fenced part is lost with no error for the sender.
 - An OpenAI state that a process without the adapter approves and saves again should lose its field `rootfence`, and then escape a stop.
 - BullMQ: `updateData` on the job that a duplicate `add` returns stores the dropped, finished carrier's token in the real job.
 - Parallel sub-agents of a job's agent are numbered by arrival, so a retry may swap a stopped one's carrier.
@@ -108,8 +105,6 @@ These come from reading, unless they say otherwise.
 - Short secrets share one fingerprint, so the limit of 128 does not bound them, and any short `public =` line may hide the loss of one. A limited key may learn from `Reauthorize` that a root reaches an isolated service.
 - A unique River job of a kind in `OnlyAct` that was stopped after its `Act` once ended as completed, without its follow-up.
 - An accepted loss that 0.6.0 recorded has no list of the backup's packs, so one that is away for a moment counts as lost until the second `--accept-loss`. `kubernetes keep` does not finish a restore that was killed.
-- While a new OAuth token waits for its first use, calls go with the rejected one, and a 401 that ends only with its connection then leaves its permit open. That was seen four times of four.
-- An MCP stream whose only event is an error with no id should leave its permit open. A `+` in another service's token makes a space count as part of a secret, which may hold back a stream's last words.
+- A `+` in another service's token makes a space count as part of a secret, which may hold back a stream's last words.
 - A limited key's stop of a carrier whose holder a restore has lost may be refused. The list of a backup's packs in `accepted-loss.json` has no bound.
 - If the cluster still waits for the archive, or waits again, `--afresh` drops the record of a revoke that was sent during a wait without its epoch.
-- A River insert may be lost if the job's carrier and its parent's waiting heir are both stopped, and that parent inserts again beside another parent's live heir.
