@@ -32,7 +32,7 @@ class Laid(Cluster):
             self.edges = {edge["name"]: edge for edge in self.info["edges"]}
             for name in self.edges:
                 self.launch([self.program, "edge", "--config", os.path.join(self.dir, "c", "edges", name, "edge.json")])
-            self.ready(*self.nodes, *self.edges.values(), seconds=40)
+            self.ready(*self.nodes, *self.edges.values())
         except BaseException:
             self.__exit__()
             raise

@@ -19,6 +19,7 @@ import urllib.request
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
+from patience import PATIENCE, TRY_AGAIN, repeat_set_up
 from ports import claim_ports
 
 CONTROL = "--control" in sys.argv
@@ -40,7 +41,7 @@ def wait(condition, seconds=30):
     return found
 
 
-def until(what, condition, seconds=60):
+def until(what, condition, seconds=PATIENCE):
     if found := wait(condition, seconds):
         return found
     raise CannotTell(f"it never happened that {what}")
@@ -99,7 +100,7 @@ class Process:
             os.killpg(self.popen.pid, signal.SIGKILL)
         self.popen.wait()
 
-    def result(self, seconds=90):
+    def result(self, seconds=PATIENCE):
         until("a driver ended", lambda: self.popen.poll() is not None, seconds)
         lines = [line[8:] for line in self.output().splitlines() if line.startswith("result: ")]
         if not lines:
@@ -155,7 +156,8 @@ class Rig:
 
     def cli(self, *args):
         argv = [os.environ["ROOTFENCE"], *args, "--cluster", self.dir / "fence/cluster.json"]
-        done = subprocess.run(argv, capture_output=True, text=True, timeout=90, cwd=self.dir)
+        run = lambda: subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE, cwd=self.dir)
+        done = repeat_set_up(args, run, lambda done: done.returncode and done.stderr)
         if done.returncode:
             raise CannotTell(f"rootfence {args[0]} failed: {done.stdout} {done.stderr}")
         return done.stdout.strip()
@@ -163,17 +165,21 @@ class Rig:
     def call(self, method, **request):
         headers = {"Content-Type": "application/json", "Authorization": f"Bearer {self.file['operatorKey']}"}
         url = f"{self.node}/rootfence.v1.Authority/{method}"
-        for _ in range(50):
+        began, limit = time.monotonic(), PATIENCE
+        while time.monotonic() < began + limit:
             try:
                 with OPENER.open(
                     urllib.request.Request(url, json.dumps(request).encode(), headers), timeout=30
                 ) as reply:
                     return json.load(reply)
             except urllib.error.HTTPError as error:
-                failure = error.read()
-                if error.headers["Rootfence-Reason"] == "PENDING":
+                failure, reason = error.read(), error.headers["Rootfence-Reason"]
+                if reason == "PENDING":
                     return {}
-                time.sleep(0.1)
+                limit = PATIENCE if reason in TRY_AGAIN else 5
+            except OSError as error:
+                failure = error
+            time.sleep(0.1)
         raise CannotTell(f"{method} failed: {failure}")
 
     def root(self, name):
@@ -227,7 +233,7 @@ class Rig:
                 shutil.copytree(self.sdks / project / "src", package / project / "src")
                 shutil.copy(self.sdks / project / "tsconfig.json", package / project)
                 argv = [MODULES / ".bin/tsc", "--project", project, "--outDir", out, "--noCheck"]
-                subprocess.run(argv, cwd=package, env=self.env, check=True, timeout=120)
+                subprocess.run(argv, cwd=package, env=self.env, check=True, timeout=PATIENCE)
         driver = self.js / f"driver{len(self.processes)}.mjs"
         driver.write_text(source)
         return self.launch("node", driver, *args, **env)

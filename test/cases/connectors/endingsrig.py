@@ -9,13 +9,15 @@ import time
 from rig import wait_for
 from taskrig import authority
 
+from patience import PATIENCE
+
 
 def carriers(rig, root):
     return authority(rig, "ListCarriers", root=root, epoch=1)["carriers"]
 
 
 def has_event(rig, workflow, text):
-    return wait_for(lambda: text in str(rig.history(workflow)), 60, f"{workflow} has no {text}")
+    return wait_for(lambda: text in str(rig.history(workflow)), PATIENCE, f"{workflow} has no {text}")
 
 
 def family(rig, workers, name, how):
@@ -42,7 +44,7 @@ def revoked_parent(rig, workers, how):
     rig.rebind(f"{name}/1/2", "next")
     rig.revoke(name)
     rig.signal(name, "end")
-    wait_for(lambda: "WORKFLOW_TASK_S" not in rig.history(name)[-1]["eventType"], 60, f"{name} took no signal")
+    wait_for(lambda: "WORKFLOW_TASK_S" not in rig.history(name)[-1]["eventType"], PATIENCE, f"{name} took no signal")
     rig.temporal("workflow", "signal", "-w", child, "--name", "go", must=False)
     got = rig.ended(child, 40), rig.ended(name, 40)
     cancelled = "REQUEST_CANCEL_EXTERNAL" in str(rig.history(name))
@@ -67,7 +69,9 @@ def detached_child(rig, workers, name="detached", queue="main"):
 def suspended_service(rig, workers):
     """Activities with 4.8 MB of arguments wait at a suspended service, are refused once, and spawn no probe."""
     workers.start(rig.root("batch"), "batch", "Batch", 400_000)
-    wait_for(lambda: sum(c["name"].startswith("Send") for c in carriers(rig, "batch")) == 12, 90, "no batch began")
+    wait_for(
+        lambda: sum(c["name"].startswith("Send") for c in carriers(rig, "batch")) == 12, PATIENCE, "no batch began"
+    )
     rig.cli("suspend", "--service", "tickets", "--reason", "an incident")
     rig.save("effects.go", "")
     time.sleep(5)  # This is the suspension's length.

@@ -5,6 +5,8 @@ import subprocess
 
 from dbrig import Broken, wait
 
+from patience import PATIENCE
+
 SOURCE = r"""package main
 
 import (
@@ -134,7 +136,7 @@ class Queue:
 
     def run(self, *args, **env):
         done = subprocess.run(
-            [self.program, *args], capture_output=True, text=True, env={**self.rig.env, **env}, timeout=60
+            [self.program, *args], capture_output=True, text=True, env={**self.rig.env, **env}, timeout=PATIENCE
         )
         if done.returncode:
             raise Broken(f"{args[0]}: {done.stderr[-400:]}")

@@ -9,6 +9,7 @@ import urllib.parse
 
 from rig import TASK_CLIENT, Agent, Trouble, wait_for
 
+from patience import PATIENCE, TRY_AGAIN
 from ports import claim_ports
 
 # `confirm` is a task that asks first and acts if it is accepted. `work` is a task of `seconds`, announced after `delay`.
@@ -101,13 +102,14 @@ def authority(rig, method, must=True, **body):
     """Returns the reply, which has `refused` if the call failed."""
     node = next(n for n in rig.info["nodes"] if n["role"] == "authority")
     headers = {"Content-Type": "application/json", "Authorization": "Bearer " + rig.info["operatorKey"]}
-    for _ in range(30):
+    end = time.monotonic() + (PATIENCE if must else 9)
+    while True:
         line = http.client.HTTPConnection(urllib.parse.urlparse(node["url"]).netloc, timeout=60)
         line.request("POST", "/rootfence.v1.Authority/" + method, json.dumps(body), headers)
         got = line.getresponse()
         reply, why = json.loads(got.read()), got.headers.get("Rootfence-Reason")
         line.close()
-        if why not in ("UNAVAILABLE", "OUTCOME_UNKNOWN", "STALE_VIEW", "OVERLOADED"):
+        if why not in TRY_AGAIN or time.monotonic() > end:
             break
         time.sleep(0.3)
     if why and must:

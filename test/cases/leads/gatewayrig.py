@@ -10,6 +10,8 @@ import uuid
 
 from corerig import need, request, until
 
+from patience import PATIENCE
+
 SERVER = r"""
 import json, subprocess, sys, time, uuid
 notes, tasks = [], {}
@@ -86,7 +88,7 @@ def gateway(c, *flags):
         return json.loads(data[data.index(b"{") :])["result"]
 
     try:
-        url = until(lambda: re.search(r"(http://[^/\s]+)(\S*)\n", c.log("gateway")), 40)
+        url = until(lambda: re.search(r"(http://[^/\s]+)(\S*)\n", c.log("gateway")), PATIENCE)
         need(url, "the gateway does not listen")
         yield call
     finally:

@@ -19,6 +19,7 @@ import time
 import traceback
 import urllib.parse
 
+from patience import PATIENCE, repeat_set_up
 from ports import claim_ports
 
 CONTROL = "--control" in sys.argv
@@ -44,6 +45,12 @@ def lines(path):
     with contextlib.suppress(FileNotFoundError), open(path) as f:
         return [json.loads(line) for line in f if line.endswith("\n")]
     return []
+
+
+def succeeded(done):
+    if done.returncode:
+        raise Trouble(f"{done.args[:3]} exited {done.returncode}: {(done.stdout + done.stderr)[-1500:]}")
+    return done
 
 
 def main(body):
@@ -106,13 +113,11 @@ class Rig:
         if not os.environ.get("KEEP"):
             shutil.rmtree(self.dir, ignore_errors=True)
 
-    def run(self, argv, must=True, timeout=90, **more):
+    def run(self, argv, must=True, timeout=PATIENCE, **more):
         done = subprocess.run(
             argv, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=timeout, **{"env": self.env, **more}
         )
-        if must and done.returncode:
-            raise Trouble(f"{argv[:3]} exited {done.returncode}: {(done.stdout + done.stderr)[-1500:]}")
-        return done
+        return succeeded(done) if must else done
 
     def effects(self):
         """What the activities or the tool server really did."""
@@ -137,13 +142,14 @@ class Rig:
                 *flags,
             ]
         )
-        wait_for(lambda: os.path.exists(self.path("c/cluster.json")), 60, "dev wrote no cluster.json")
+        wait_for(lambda: os.path.exists(self.path("c/cluster.json")), PATIENCE, "dev wrote no cluster.json")
         time.sleep(0.1)
         with open(self.path("c/cluster.json")) as f:
             self.info = json.load(f)
 
     def cli(self, *args, must=True):
-        return self.run([self.program, *args], must)
+        run = lambda: self.run([self.program, *args], must=False)
+        return succeeded(repeat_set_up(args, run, lambda done: done.returncode and done.stderr)) if must else run()
 
     def root(self, name):
         return self.cli("root", "create", name, "--service", self.service).stdout.strip()
@@ -201,7 +207,9 @@ class Rig:
         self.env.update(
             TEMPORAL=self.address, URLS=",".join(n["url"] for n in self.info["nodes"]), AUDITOR_KEY=key, SECRET="s" * 32
         )
-        wait_for(lambda: self.temporal("workflow", "list", must=False).returncode == 0, 60, "Temporal does not answer")
+        wait_for(
+            lambda: self.temporal("workflow", "list", must=False).returncode == 0, PATIENCE, "Temporal does not answer"
+        )
 
     def temporal(self, *args, must=True):
         return self.run(
@@ -283,9 +291,9 @@ class Rig:
             child = self.launch(
                 [self.program, "mcp", "--service", self.service, "--listen", "127.0.0.1:0", *args], stdout=f
             )
-        child.url = wait_for(lambda: re.search(r"(http://\S+)\n", open(out).read()), 40, "the gateway does not listen")[
-            1
-        ]
+        child.url = wait_for(
+            lambda: re.search(r"(http://\S+)\n", open(out).read()), PATIENCE, "the gateway does not listen"
+        )[1]
         return child
 
     def task_gateway(self):
@@ -309,7 +317,7 @@ class Workers:
     def work(self, queue="main", **env):
         ready = self.rig.path(f"ready-{len(self.rig.children)}")
         child = self.rig.launch(self.program + ["work", queue], env={**self.rig.env, "READY": ready, **env})
-        wait_for(lambda: os.path.exists(ready), 90, "the worker did not start")
+        wait_for(lambda: os.path.exists(ready), PATIENCE, "the worker did not start")
         return child
 
     def start(self, parent, workflow, kind, argument=None, queue="main", must=True):

@@ -17,6 +17,7 @@ import time
 import traceback
 import urllib.parse
 
+from patience import PATIENCE, repeat_set_up
 from ports import claim_ports
 
 CONTROL = "--control" in sys.argv
@@ -140,7 +141,7 @@ class Cluster:
             for name in self.names:
                 self.must_run("bootstrap", "--config", self.node[name]["config"])
             self.start(*self.names, *self.edges)
-            self.must_be_ready(*self.names, *self.edges, seconds=60)
+            self.must_be_ready(*self.names, *self.edges)
             self.healthy()
         except BaseException:
             self.__exit__()
@@ -187,7 +188,8 @@ class Cluster:
         return done.returncode, done.stdout.decode()
 
     def must_run(self, *args, **named):
-        code, out = self.run(*args, **named)
+        run = lambda: self.run(*args, **{"timeout": PATIENCE, **named})
+        code, out = repeat_set_up(args, run, lambda ran: ran[0] and ran[1])
         need(code == 0, f"rootfence {' '.join(args[:3])} exited {code}: {out[-900:]}")
         return out
 
@@ -220,14 +222,16 @@ class Cluster:
 
     def stop(self, *names):
         self.signal(signal.SIGTERM, *names)
-        return [self.procs[name].wait(90) for name in names]
+        return [self.procs[name].wait(PATIENCE) for name in names]
 
     def restart(self, *names, program=None, **env):
         """A rolling restart, as docs/operating.md describes it."""
         for name in names:
             if name not in self.edges:
                 wait_for(
-                    lambda: self.run("node", "safe-to-restart", name)[0] == 0, 60, f"{name} is never safe to restart"
+                    lambda: self.run("node", "safe-to-restart", name)[0] == 0,
+                    PATIENCE,
+                    f"{name} is never safe to restart",
                 )
             self.stop(name)
             self.start(name, program=program, **env)
@@ -258,11 +262,11 @@ class Cluster:
 
         return all(wait_for(lambda: not self.up(n) or is_ready(n), seconds) and self.up(n) for n in names)
 
-    def must_be_ready(self, *names, seconds=40):
+    def must_be_ready(self, *names, seconds=PATIENCE):
         for name in names:
             need(self.ready(name, seconds=seconds), f"{name} is not ready: {self.log(name)[-900:]}")
 
-    def healthy(self, seconds=40):
+    def healthy(self, seconds=PATIENCE):
         if not wait_for(lambda: self.run("status")[0] == 0, seconds):
             raise Broken("the cluster is not healthy: " + self.run("status")[1][-1500:])
 
@@ -297,7 +301,7 @@ class Cluster:
             time.sleep(0.05)
 
     def must(self, method, body, service=None):
-        reason, reply = self.call(method, body, service, 30)
+        reason, reply = self.call(method, body, service, PATIENCE)
         need(reason is None, f"{method}: {reason} {reply}")
         return reply
 

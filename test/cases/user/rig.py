@@ -15,6 +15,8 @@ import traceback
 import urllib.error
 import urllib.request
 
+from patience import PATIENCE, repeat_set_up
+
 CONTROL = "--control" in sys.argv
 
 
@@ -53,9 +55,9 @@ class Fence:
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
         )
-        stack.callback(dev.wait, 60)
+        stack.callback(dev.wait, PATIENCE)
         stack.callback(dev.terminate)
-        deadline = time.monotonic() + 90
+        deadline = time.monotonic() + PATIENCE
         while not cluster.exists():
             if dev.poll() is not None or time.monotonic() > deadline:
                 raise RuntimeError("the cluster did not start")
@@ -70,13 +72,13 @@ class Fence:
             text=True,
             capture_output=True,
             stdin=subprocess.DEVNULL,
-            timeout=90,
+            timeout=PATIENCE,
         )
         print(f"$ rootfence {' '.join(a[:40] for a in args)}  [exit {done.returncode}]")
         return done
 
     def must(self, *args):
-        done = self.run(*args)
+        done = repeat_set_up(args, lambda: self.run(*args), lambda done: done.returncode and done.stderr)
         if done.returncode != 0:
             raise RuntimeError(f"{args[0]} exited {done.returncode}: {done.stderr.strip()[-300:]}")
         return done.stdout.strip()
@@ -91,17 +93,17 @@ class Fence:
         """Send one request through the proxy, which the API answers with the status `want` if it gets there."""
         headers = {"Rootfence-Token": token, "Idempotency-Key": key}
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        for _ in range(50):
+        end = time.monotonic() + PATIENCE
+        while True:
             try:
                 status = opener.open(
                     urllib.request.Request(f"{self.proxy}/{want}", key.encode(), headers), timeout=30
                 ).status
             except urllib.error.HTTPError as error:
                 status = error.code
-            if status not in (429, 503):
-                break
+            if status not in (429, 503) or time.monotonic() > end:
+                return status
             time.sleep(0.2)
-        return status
 
 
 def need(condition, what):
