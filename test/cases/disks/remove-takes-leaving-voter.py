@@ -28,7 +28,7 @@ with Cluster(before_bootstrap=links.attach, machines=ZONES) as c:
     c.must_run("node", "move", "tickets.0", "--from", "sink-0", "--to", "sink-3")
     until(lambda: not glob.glob(c.data("sink-0", "stores", "*")), "sink-0 kept its replica")
     receipts = [c.receipt(token, f"key-{i}") for i in range(10)]
-    links.slow["sink-4"] = 20_000
+    links.slow("sink-4", 20_000)
     spawn(lambda: c.run("node", "move", "tickets.0", "--from", "sink-3", "--to", "sink-4", timeout=5))
     until(lambda: c.group()["moving"], "the second move did not begin")
     time.sleep(5)
@@ -37,7 +37,7 @@ with Cluster(before_bootstrap=links.attach, machines=ZONES) as c:
 
     c.kill(*c.sinks)
     c.reboot(*c.sinks)
-    links.slow.clear()
+    links.restore_speed()
     if not CONTROL:
         c.put_back("backup", "sink-1")
     c.empty("sink-2")

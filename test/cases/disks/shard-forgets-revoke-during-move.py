@@ -36,7 +36,7 @@ with Cluster(before_bootstrap=links.attach, machines=ZONES) as c:
     c.revoke("revoked")[0] is None or give_up("the revoke was not acknowledged")
     c.must("authority", "Authority/GetCertificate", {"root": "revoked", "epoch": 1})
     if not CONTROL:
-        links.slow[a[4]] = 10_000
+        links.slow(a[4], 10_000)
         spawn(lambda: c.run("node", "move", shard, "--from", a[3], "--to", a[4], timeout=10))
         until(lambda: c.group(shard)["moving"], "the second move did not begin")
     time.sleep(3)
@@ -45,7 +45,7 @@ with Cluster(before_bootstrap=links.attach, machines=ZONES) as c:
 
     c.kill(*a)
     c.reboot(*a)
-    links.slow.clear()
+    links.restore_speed()
     c.put_back("backup", a[1])
     c.empty(a[2])
     c.start(a[0], a[1], a[2], a[4])

@@ -48,7 +48,7 @@ with Cluster(services, before_bootstrap=links.attach, machines=machines, edges=0
     receipts = [c.commit(live, f"key-{i}")[1]["receipt"] for i in range(10)]
     c.revoke("revoked")[0] is None or give_up("the revoke was not acknowledged")
     if "--control" not in sys.argv:
-        links.slow["sink-4"] = 20_000
+        links.slow("sink-4", 20_000)
         spawn(lambda: c.run("node", "move", "tickets.0", "--from", "sink-3", "--to", "sink-4", timeout=10))
         until(lambda: group(c)["moving"], "the second move did not begin")
     time.sleep(5)
@@ -56,7 +56,7 @@ with Cluster(services, before_bootstrap=links.attach, machines=machines, edges=0
     keeper["ready"] and "sink-3" in keeper["voters"] or give_up("sink-3 is no voter, or has not caught up")
 
     c.kill(*c.sinks)
-    links.slow.clear()
+    links.restore_speed()
     shutil.rmtree(c.data("sink-1"))
     shutil.rmtree(c.data("sink-2"))
     c.start("sink-0", "sink-1", "sink-2", "sink-4")
