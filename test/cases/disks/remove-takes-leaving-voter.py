@@ -7,9 +7,10 @@ The operator goes on with the plan, and runs `node remove sink-3`. That must be 
 
 import glob
 
-from links import Links, spawn
+from links import Links
 
 from disks import *
+from patience import PATIENCE
 
 links = Links()
 with Cluster(before_bootstrap=links.attach, machines=ZONES) as c:
@@ -29,12 +30,13 @@ with Cluster(before_bootstrap=links.attach, machines=ZONES) as c:
     until(lambda: not glob.glob(c.data("sink-0", "stores", "*")), "sink-0 kept its replica")
     receipts = [c.receipt(token, f"key-{i}") for i in range(10)]
     links.slow("sink-4", 20_000)
-    spawn(lambda: c.run("node", "move", "tickets.0", "--from", "sink-3", "--to", "sink-4", timeout=5))
+    c.begin("node", "move", "tickets.0", "--from", "sink-3", "--to", "sink-4")
     until(lambda: c.group()["moving"], "the second move did not begin")
     time.sleep(5)
     keeper = next(r for r in c.group()["replicas"] if r["node"] == "sink-3")
     keeper["ready"] and "sink-3" in keeper["voters"] or give_up("sink-3 is no voter, or has not caught up")
 
+    c.end_command()
     c.kill(*c.sinks)
     c.reboot(*c.sinks)
     links.restore_speed()
@@ -46,7 +48,7 @@ with Cluster(before_bootstrap=links.attach, machines=ZONES) as c:
     code, said = c.run("node", "remove", "sink-3")
     if code:
         c.start("sink-3")
-    rows = c.ledger("run", 30)
+    rows = c.ledger("run", PATIENCE)
     harm = ["`node remove` took a node that still votes"] * (code == 0)
     rows or harm or give_up("no ledger")
     if lost := rows and sum(r not in rows for r in receipts):

@@ -3,9 +3,10 @@
 power. authority-3 still votes, and has an acknowledged revoke. authority-1 returns on a backup from before the first move, and
 authority-2 on an empty disk. They must wait for authority-3. --control leaves the second move out."""
 
-from links import Links, spawn
+from links import Links
 
 from disks import *
+from patience import PATIENCE
 
 links = Links()
 with Cluster(before_bootstrap=links.attach, machines=ZONES) as c:
@@ -33,16 +34,17 @@ with Cluster(before_bootstrap=links.attach, machines=ZONES) as c:
     c.must_run("node", "move", shard, "--from", a[0], "--to", a[3])
     until(lambda: len(os.listdir(c.data(a[0], "stores"))) == 1, "authority-0 kept its replica")
 
-    c.revoke("revoked")[0] is None or give_up("the revoke was not acknowledged")
+    c.revoke("revoked", PATIENCE)[0] is None or give_up("the revoke was not acknowledged")
     c.must("authority", "Authority/GetCertificate", {"root": "revoked", "epoch": 1})
     if not CONTROL:
         links.slow(a[4], 10_000)
-        spawn(lambda: c.run("node", "move", shard, "--from", a[3], "--to", a[4], timeout=10))
+        c.begin("node", "move", shard, "--from", a[3], "--to", a[4])
         until(lambda: c.group(shard)["moving"], "the second move did not begin")
     time.sleep(3)
     keeper = next(r for r in c.group(shard)["replicas"] if r["node"] == a[3])
     keeper["ready"] and a[3] in keeper["voters"] or give_up("authority-3 is no voter, or has not caught up")
 
+    c.end_command()
     c.kill(*a)
     c.reboot(*a)
     links.restore_speed()

@@ -10,6 +10,7 @@ import time
 
 from links import Links
 from nodes import Cluster, give_up
+
 from patience import PATIENCE
 
 

@@ -12,15 +12,17 @@ import shutil
 import sys
 import time
 
-from links import Links, spawn
+from links import Links
 from nodes import Cluster, give_up
+
+from patience import PATIENCE
 
 
 def group(c):
     return json.JSONDecoder().raw_decode(c.run("status", "--json")[1])[0]["groups"][-1]
 
 
-def until(holds, what, seconds=60):
+def until(holds, what, seconds=PATIENCE):
     end = time.monotonic() + seconds
     while not holds():
         time.monotonic() < end or give_up(what)
@@ -40,7 +42,7 @@ with Cluster(services, before_bootstrap=links.attach, machines=machines, edges=0
     c.start("sink-3", "sink-4")
     live, revoked = c.carrier("live", ["tickets"]), c.carrier("revoked", ["tickets"])
     for i in range(2500):  # So that a snapshot takes a while.
-        c.commit(live, os.urandom(60).hex())[0] is None or give_up("no effect")
+        c.commit(live, os.urandom(60).hex(), PATIENCE)[0] is None or give_up("no effect")
     c.stop("sink-1")
     shutil.copytree(c.data("sink-1"), c.dir + "/backup")
     c.start("sink-1")
@@ -48,16 +50,17 @@ with Cluster(services, before_bootstrap=links.attach, machines=machines, edges=0
     c.must_run("node", "move", "tickets.0", "--from", "sink-0", "--to", "sink-3")
     until(lambda: not glob.glob(c.data("sink-0", "stores", "*")), "sink-0 kept its replica")
 
-    receipts = [c.commit(live, f"key-{i}")[1]["receipt"] for i in range(10)]
-    c.revoke("revoked")[0] is None or give_up("the revoke was not acknowledged")
+    receipts = [c.commit(live, f"key-{i}", PATIENCE)[1]["receipt"] for i in range(10)]
+    c.revoke("revoked", PATIENCE)[0] is None or give_up("the revoke was not acknowledged")
     if "--control" not in sys.argv:
         links.slow("sink-4", 20_000)
-        spawn(lambda: c.run("node", "move", "tickets.0", "--from", "sink-3", "--to", "sink-4", timeout=10))
+        c.begin("node", "move", "tickets.0", "--from", "sink-3", "--to", "sink-4")
         until(lambda: group(c)["moving"], "the second move did not begin")
     time.sleep(5)
     keeper = next(r for r in group(c)["replicas"] if r["node"] == "sink-3")
     keeper["ready"] and "sink-3" in keeper["voters"] or give_up("sink-3 is no voter, or has not caught up")
 
+    c.end_command()
     c.kill(*c.sinks)
     links.restore_speed()
     shutil.rmtree(c.data("sink-1"))
@@ -72,7 +75,7 @@ with Cluster(services, before_bootstrap=links.attach, machines=machines, edges=0
         harm.append("an effect was committed after the acknowledged revoke")
     c.start("sink-3")
     time.sleep(5)
-    rows = c.ledger("live", 30)
+    rows = c.ledger("live", PATIENCE)
     rows is not None or harm or give_up("the group does not serve with all the sinks running")
     if lost := rows is not None and sum(receipt not in rows for receipt in receipts):
         harm.append(f"{lost} of 10 confirmed effects are not in the ledger")
