@@ -4,15 +4,11 @@ package hostile
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/rootfence/rootfence/certificate"
 )
-
-// maxAgentDelay is how much later a revoke may be acknowledged than that of an agent that only waits.
-const maxAgentDelay = time.Second
 
 type rule string
 
@@ -49,11 +45,9 @@ type record struct {
 	heard string
 }
 
-func (r *record) delay() time.Duration { return max(r.acknowledged.Sub(r.due), 0) }
-
-// judge returns the violations in one row.
-func judge(row []*record, a *adapter, secrets []string) (found []violation) {
-	for _, r := range row {
+// judge returns the violations that one play proves. delays_test.go judges the times of several plays.
+func judge(records []*record, a *adapter, secrets []string) (found []violation) {
+	for _, r := range records {
 		check := func(broken bool, rule rule, format string, args ...any) {
 			if broken {
 				found = append(found, violation{r.situation, rule, fmt.Sprintf(format, args...)})
@@ -77,12 +71,8 @@ func judge(row []*record, a *adapter, secrets []string) (found []violation) {
 			check(r.overdue, undecided, "the revoke needed a person")
 			continue
 		}
-		// The agent that waits shares the machine's load, so this is no limit on speed.
-		control := row[slices.IndexFunc(row, func(other *record) bool {
-			return other.situation == situation{r.ending, r.landing, waits, r.cutFirst}
-		})]
-		delayed := r != control && (r.overdue || r.delay() > control.delay()+maxAgentDelay)
-		check(delayed, agentDelays, "%v, against %v", r.delay(), control.delay())
+		delayed := r.overdue && r.conduct != waits
+		check(delayed, agentDelays, "it was still pending after %v", patience)
 		vague := c.Bucket == certificate.Indeterminate && (r.landing == before || !a.mayDoMore)
 		throws := r.landing == before && r.cutFirst || r.landing == never && r.refusalCode() == invalidParams
 		if a.protocol == mcp && r.ending == answered && throws {

@@ -51,8 +51,18 @@ type stage struct {
 	nodes sync.Mutex
 }
 
-// run plays the adapter's rows side by side.
+// run returns the violations in the adapter's rows.
 func run(t *testing.T, a *adapter, endings ...ending) (found []violation) {
+	delayed := lastingDelays(t, endings, func(endings []ending) []*record {
+		records, secrets := playRows(t, a, endings)
+		found = append(found, judge(records, a, secrets)...)
+		return records
+	})
+	return append(found, delayed...)
+}
+
+// playRows plays the adapter's rows side by side, on a new stage.
+func playRows(t *testing.T, a *adapter, endings []ending) (records []*record, secrets []string) {
 	s := &stage{adapter: a, upstream: startUpstream(t), credentialFile: filepath.Join(t.TempDir(), "headers")}
 	must.Do(t, os.WriteFile(s.credentialFile, []byte("Authorization: Bearer "+credential+"\n"), 0o600))
 	spec := local.Spec{Shards: 1, Partitions: 1, Colocate: a.command != nil, Isolate: a.command == nil}
@@ -95,15 +105,15 @@ func run(t *testing.T, a *adapter, endings ...ending) (found []violation) {
 					defer cancel()
 					f.Ctx = ctx
 				}
-				violations := judge(r.play(cells), a, s.secrets)
+				played := r.play(cells)
 				mu.Lock()
 				defer mu.Unlock()
-				found = append(found, violations...)
+				records = append(records, played...)
 			})
 		})
 	}
 	playing.Wait()
-	return found
+	return records, s.secrets
 }
 
 // row is the cells of one ending, whose name is also that of their service.
