@@ -43,6 +43,8 @@ type adapter struct {
 	actsInDatabase bool
 	// mayDoMore says that a refusal leaves the carrier indeterminate, since other code has run under the permit.
 	mayDoMore bool
+	// passesQuestions says that the upstream asks an agent that stalls a question, before it answers.
+	passesQuestions bool
 }
 
 func (a *adapter) whyNot(s situation) string {
@@ -51,6 +53,9 @@ func (a *adapter) whyNot(s situation) string {
 	}
 	if a.command != nil && slices.Contains([]ending{queued, failedInside, moved}, s.ending) {
 		return "only the proxy reads an API's headers and body, or can be given another upstream"
+	}
+	if s.conduct == waitsLonger && !a.passesQuestions {
+		return "no answer waits behind a question, so the agent that waits is the only control"
 	}
 	return a.lacks[s.conduct]
 }
@@ -95,6 +100,7 @@ const noStatus = "its work has no HTTP status"
 func gateway(name string, target func(*row) []string) *adapter {
 	return &adapter{
 		name: name, protocol: mcp, holdsLock: true, cancelProvesNothing: true,
+		passesQuestions: name == "gateway-http",
 		lacks: map[any]string{
 			misdirected: "MCP gives no HTTP status the meaning that a call may be sent again",
 		},

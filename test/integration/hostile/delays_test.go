@@ -16,10 +16,16 @@ const (
 	maxPlays = 6
 )
 
-// control is the cell that differs only in that its agent waits.
-func (s situation) control() situation {
-	s.conduct = waits
-	return s
+// controlOf returns the played cell whose agent waits, and which leaves the adapter the same work after the cut.
+func controlOf(cell situation, played []situation) situation {
+	if cell.isControl() {
+		return cell
+	}
+	longer := situation{cell.ending, cell.landing, waitsLonger, cell.cutFirst}
+	if cell.conduct == stalls && slices.Contains(played, longer) {
+		return longer
+	}
+	return situation{cell.ending, cell.landing, waits, cell.cutFirst}
 }
 
 // lastingDelays plays the rows, and returns the cells whose agents delay their revokes.
@@ -43,7 +49,7 @@ func lastingDelays(t *testing.T, rows []ending, play func([]ending) []*record) (
 		}
 		late, rows = nil, nil
 		for _, cell := range timed {
-			if control, ok := shortest[cell.control()]; ok && shortest[cell] > control+maxAgentDelay {
+			if control, ok := shortest[controlOf(cell, timed)]; ok && shortest[cell] > control+maxAgentDelay {
 				detail := fmt.Sprintf("at best %v, against %v, after play %d", shortest[cell], control, n)
 				t.Logf("%v is late: %s", cell, detail)
 				late, rows = append(late, violation{cell, agentDelays, detail}), append(rows, cell.ending)
@@ -78,7 +84,7 @@ func TestTheJudgeTellsAnAgentsDelayFromAStall(t *testing.T) {
 				if plays++; plays > 1 && !slices.Equal(rows, []ending{cell.ending}) {
 					t.Errorf("play %d has the rows %q", plays, rows)
 				}
-				return []*record{timed(cell, c.agent), timed(cell.control(), c.control)}
+				return []*record{timed(cell, c.agent), timed(controlOf(cell, nil), c.control)}
 			})
 			if plays != c.plays || len(found) != c.found {
 				t.Errorf("%d plays found %v, want %d plays and %d violations", plays, found, c.plays, c.found)

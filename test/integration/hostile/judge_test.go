@@ -71,7 +71,7 @@ func judge(records []*record, a *adapter, secrets []string) (found []violation) 
 			check(r.overdue, undecided, "the revoke needed a person")
 			continue
 		}
-		delayed := r.overdue && r.conduct != waits
+		delayed := r.overdue && !r.isControl()
 		check(delayed, agentDelays, "it was still pending after %v", patience)
 		vague := c.Bucket == certificate.Indeterminate && (r.landing == before || !a.mayDoMore)
 		throws := r.landing == before && r.cutFirst || r.landing == never && r.refusalCode() == invalidParams

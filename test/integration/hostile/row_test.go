@@ -252,8 +252,10 @@ func (r *row) end() {
 	switch r.ending {
 	case answered, failed, misdirected, queued, failedInside, moved:
 		for _, c := range r.cells {
-			c.due = time.Now()
-			c.script.answer()
+			if c.conduct != waitsLonger {
+				c.due = time.Now()
+				c.script.answer()
+			}
 		}
 	case cancelled:
 		r.each(func(c *cell) error { return c.agent.cancel(r.Context(), r.holder.url, c.first) })
@@ -269,7 +271,8 @@ func (r *row) end() {
 			// An agent that is not listening cannot tell, so this goes by the one that is.
 			c = r.cells[slices.IndexFunc(r.cells, func(c *cell) bool { return c.conduct == waits && !c.cutFirst })]
 		}
-		if c.conduct != stalls && c.landing != after && !within(r.timeout()+patience, c.first.ended) {
+		endsNow := c.conduct != stalls && c.conduct != waitsLonger && c.landing != after
+		if endsNow && !within(r.timeout()+patience, c.first.ended) {
 			return errors.New("the call did not end")
 		}
 		return nil
@@ -285,6 +288,9 @@ func (r *row) reactAndLand(c *cell) error {
 			}
 			pause.For(r.Ctx, repeatInterval)
 		}
+	}
+	if c.conduct == waitsLonger {
+		c.script.answer()
 	}
 	if !c.cutFirst {
 		if err := r.cut(c); err != nil {

@@ -63,6 +63,9 @@ const (
 	// retries sends the call again after the ending, and twin while the upstream is at work.
 	retries conduct = "retries"
 	twin    conduct = "twin"
+	// waitsLonger gets its answer only as the revoke begins. It is the control of an agent that ignores a question,
+	// whose large answer has also yet to cross.
+	waitsLonger conduct = "waits-longer"
 )
 
 var (
@@ -91,6 +94,9 @@ func (s situation) isDefinite() bool {
 	return s.ending == answered && s.landing != after || s.ending == misdirected
 }
 
+// isControl reports that the agent does nothing wrong.
+func (s situation) isControl() bool { return s.conduct == waits || s.conduct == waitsLonger }
+
 func situations(e ending) (all []situation) {
 	for _, l := range landings {
 		if e == misdirected && l != never {
@@ -98,6 +104,9 @@ func situations(e ending) (all []situation) {
 		}
 		for _, c := range conducts {
 			all = append(all, situation{e, l, c, true}, situation{e, l, c, false})
+		}
+		if e == answered && l != after {
+			all = append(all, situation{e, l, waitsLonger, false})
 		}
 	}
 	return all

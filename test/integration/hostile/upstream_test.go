@@ -128,7 +128,7 @@ func (s *script) call() int {
 // text is an answer's content. The agent that waits gets as much as the one that stalls, to be compared with it.
 func (s *script) text(r *http.Request) string {
 	text := "you sent " + r.Header.Get("Authorization")
-	if s.isDefinite() && (s.conduct == stalls || s.conduct == waits) {
+	if s.isDefinite() && (s.conduct == stalls || s.isControl()) {
 		text += strings.Repeat(" ", large)
 	}
 	return text
