@@ -34,9 +34,14 @@ async function act(how: string): Promise<string[]> {
     while (how === "late" && (await isLive())) await sleep(50).then(() => heartbeat());
     if (how === "hang" && n > 0) continue;
     const effect = { token: activityToken(), key: activityKey(`ticket-${n}`), payload: "" };
-    const { replayed } = await client.commit("tickets", effect).catch((cause) => {
-      throw new Error(`filing a ticket: ${cause}`, { cause });
-    });
+    // Without these heartbeats, a stalled disk or an election would use up the activity's attempt.
+    const beating = setInterval(() => heartbeat(), 500);
+    const { replayed } = await client
+      .commit("tickets", effect)
+      .catch((cause) => {
+        throw new Error(`filing a ticket: ${cause}`, { cause });
+      })
+      .finally(() => clearInterval(beating));
     if (how === "flaky" && !replayed) throw new Error("a passing failure");
     if (how !== "stream" && (how !== "hang" || replayed)) return [`replayed=${replayed}`];
   }

@@ -305,7 +305,8 @@ func TestTheDeclaredTimeWaitsForAStdioServersBacklog(t *testing.T) {
 	})
 	t.Run("the call times out", func(t *testing.T) {
 		dir, root := t.TempDir(), r.root(t)
-		g := r.runGateway(t, "--timeout", "1s", "--", "bash", "-c", oneAtATime, dir)
+		// The timeout runs from before the admission, and must not end a call that the server has yet to get.
+		g := r.runGateway(t, "--timeout", "10s", "--", "bash", "-c", oneAtATime, dir)
 		c := r.write(g, root, "k")
 		r.expect(t, c, reason.OutcomeUnknown)
 		check(t, root, dir)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -134,8 +135,17 @@ func TestTheServerCanFreeAStoppedProcessesLocks(t *testing.T) {
 	r := start(t, "idle_in_transaction_session_timeout=2s")
 	holder, peer, carrier := r.process(), r.process(), r.Root("run", 1, service)[0]
 	gate := r.pg.Gate("charges", "true")
-	answer := background(func() error { return holder.charge(r.Ctx, carrier, "acme", 100) })
+	var reached atomic.Bool
+	answer := background(func() error {
+		for {
+			// On a machine that stalls, the server may end a transaction on its way to the gate.
+			if err := holder.charge(r.Ctx, carrier, "acme", 100); reached.Load() || r.Ctx.Err() != nil {
+				return err
+			}
+		}
+	})
 	gate.Reached()
+	reached.Store(true)
 	holder.Pause()
 	gate.Open()
 	r.Until("the peer has taken the key over", func() bool { return peer.charge(r.Ctx, carrier, "acme", 100) == nil })

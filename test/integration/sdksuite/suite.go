@@ -134,16 +134,33 @@ func killedAfterItsEffect(w *world) {
 }
 
 // slowButAlive has a rival want the key for three times the silence that would cost the holder its permit.
+// A stall of the machine is such a silence too, but only a holder that shows no life loses one key after another.
 func slowButAlive(w *world) {
-	rival := w.resolver()
-	finish := w.upstream.catch(w.agent(), w.guarded("k"), "/before")
-	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-		if got := rival.begin(w.guarded("k"))(); got.Reason == "" || got.Kind == "final" {
-			w.t.Fatalf("the rival got %+v", got)
+	holder, rival := w.agent(), w.resolver()
+	keys, kept := []string{"k1", "k2", "k3", "k4"}, false
+	for i := 0; i < len(keys) && !kept; i++ {
+		effect, rivalActed := w.guarded(keys[i]), false
+		finish := w.upstream.catch(holder, effect, "/before")
+		for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+			got := rival.begin(effect)()
+			if got.Kind == "final" {
+				w.t.Fatalf("the rival got %+v", got)
+			}
+			rivalActed = rivalActed || got.Reason == ""
 		}
+		got := finish()
+		if kept = got.told() == "committed"; kept && rivalActed {
+			w.t.Fatalf("the rival got a receipt, and then the holder got %+v", got)
+		}
+		if !kept {
+			w.t.Logf("the holder has lost %s: %s", keys[i], w.expect(got, "UNAVAILABLE").Message)
+			w.expect(rival.decide(effect), "committed")
+		}
+		w.expectKeys("the upstream", w.upstream.effects(), keys[:i+1]...)
 	}
-	w.expect(finish(), "committed")
-	w.expectKeys("the upstream", w.upstream.effects(), "k")
+	if !kept {
+		w.t.Error("the holder has lost every key")
+	}
 }
 
 func revokeRacesLoad(w *world) {

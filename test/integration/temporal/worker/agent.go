@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	enumspb "go.temporal.io/api/enums/v1"
@@ -14,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/guard/temporalguard"
+	"github.com/rootfence/rootfence/internal/base/pause"
 )
 
 // step is one line of an agent's script. The tests describe its fields.
@@ -109,6 +111,18 @@ func (t tickets) hasGate(ctx context.Context) bool {
 	return err == nil
 }
 
+// file sends heartbeats while it waits, or a stalled disk or an election would use up the activity's attempt.
+func (t tickets) file(ctx context.Context, name string) (*apiv1.CommitResponse, error) {
+	waiting, stop := context.WithCancel(ctx)
+	var beating sync.WaitGroup
+	defer beating.Wait()
+	defer stop()
+	beating.Go(func() { pause.Every(waiting, time.Second/2, func() { activity.RecordHeartbeat(ctx) }) })
+	return t.client.Commit(ctx, "tickets", &apiv1.CommitRequest{
+		Token: temporalguard.Token(ctx), Key: temporalguard.Key(ctx, name),
+	})
+}
+
 func (t tickets) act(ctx context.Context, how string) ([]string, error) {
 	switch how {
 	case "idle":
@@ -132,9 +146,7 @@ func (t tickets) act(ctx context.Context, how string) ([]string, error) {
 			time.Sleep(50 * time.Millisecond)
 			continue
 		}
-		done, err := t.client.Commit(ctx, "tickets", &apiv1.CommitRequest{
-			Token: temporalguard.Token(ctx), Key: temporalguard.Key(ctx, fmt.Sprint("ticket-", n)),
-		})
+		done, err := t.file(ctx, fmt.Sprint("ticket-", n))
 		if err != nil {
 			return nil, fmt.Errorf("filing a ticket: %w", err)
 		}
