@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,11 +18,6 @@ import (
 // It then describes nothing, but takes a revoke. Several roots need --epoch.
 // The result is nil if nothing was revoked.
 func (r *revokeCommand) revokeUnseen(command *cobra.Command, c *client.Client, ids []string) error {
-	for _, id := range ids {
-		if err := revocation.CheckNoSecret("a root's id", id); err != nil {
-			return fmt.Errorf("%w\nnothing was revoked", err)
-		}
-	}
 	ctx, epoch := command.Context(), *r.selection.epoch
 	request := &apiv1.RevokeRequest{Reason: r.reason, WaitMs: new(uint32)}
 	var plan *incident.Plan
@@ -39,6 +35,10 @@ func (r *revokeCommand) revokeUnseen(command *cobra.Command, c *client.Client, i
 	waits := func(g *apiv1.GroupHealth) bool { return g.Archive.GetSuspect() }
 	if !slices.ContainsFunc(health.GetGroups(), waits) {
 		return nil
+	}
+	if revocation.CheckNoSecret("a root's id", strings.Join(ids, " ")) != nil {
+		return reason.Unavailable.Errorf("the cluster waits for the archive, so it cannot look up a token; " +
+			"name the root by its id, or try again after the wait\nnothing was revoked")
 	}
 	question := "The cluster waits for the archive, so it cannot show what this hits. Revoke " +
 		count(len(ids), "root") + " all the same?"

@@ -29,7 +29,7 @@ const (
 	keptCutsAtOnce = 64
 	keptCutTimeout = 2 * time.Second
 	keptCutPause   = 50 * time.Millisecond
-	// keptCutPatience is how long a shard that does not answer holds up the others. Its cuts are tried for good.
+	// keptCutPatience is how long the wait outlasts the latest cut that was made. The other cuts are tried for good.
 	keptCutPatience = 5 * time.Second
 )
 
@@ -212,6 +212,7 @@ func (r *role) sendKeptCut(shard topology.GroupID, cut *pb.KeptCut) {
 		if why := reason.Of(err); why.Temporary() || why.Uncertain() {
 			r.keeper.retryAt = r.leader.Now() + keptCutPause
 		} else {
+			r.keeper.waitEnds = r.leader.Now() + keptCutPatience
 			r.changeKept(&pb.ControlEntry{Kept: &pb.KeptCutsChange{Done: cut.Id}}, func() {})
 		}
 	})

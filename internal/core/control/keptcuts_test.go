@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -132,5 +133,28 @@ func TestAShardThatIsDownProlongsTheWaitOnlyBrieflyAndStillGetsItsCut(t *testing
 	g.shardDown = false
 	if g.pass(time.Hour); !slices.Equal(g.cut, []string{"run"}) || len(g.machine.kept().Cuts) > 0 {
 		t.Errorf("it has cut %q, and still keeps %v", g.cut, g.machine.kept())
+	}
+}
+
+func TestAShardThatAnswersProlongsTheWaitUntilItsLastCut(t *testing.T) {
+	const roots = 8 * keptCutsAtOnce
+	g := newWaitingGroup(t)
+	for i := range roots {
+		if why := g.keep("pager", fmt.Sprint("run-", i)); why != "" {
+			t.Fatal(why)
+		}
+	}
+	g.suspect = false
+	for g.role.Step(); len(g.cut) < roots; g.role.Step() {
+		if !g.machine.kept().ProlongsWait {
+			t.Fatalf("the wait ended after %d of %d cuts", len(g.cut), roots)
+		}
+		g.now += keptCutTimeout / (2 * keptCutsAtOnce)
+		next := g.pending[0]
+		g.pending = g.pending[1:]
+		next()
+	}
+	if g.pass(0); g.prolongsWait() {
+		t.Error("the wait outlasts the cuts")
 	}
 }

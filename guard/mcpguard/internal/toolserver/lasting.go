@@ -19,7 +19,7 @@ const (
 )
 
 var errTooManyFailedReads = errors.New(
-	"too many of the root's carriers keep one for a read that has failed; finish the carriers that are done")
+	"too many of the root's carriers keep one for a read that has failed; move the work to a new root")
 
 // lastingSpares counts those spares by carrier, and by the carrier's first root.
 type lastingSpares struct {
