@@ -146,6 +146,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 |---|---|
 | [An idle group repairs a loss in the store only once every group answers](archive/idle-group-waits-to-repair.md) | open |
 | [A root whose revoke was kept acts after a second restart](archive/kept-revoke-loses-race-after-restart.md) | open |
+| [A root goes on acting during the wait for the archive, after its revoke was kept](archive/kept-revokes-root-acts-on-old-view.md) | open |
+| [An operator's key can still vouch after its revoke was kept](archive/key-vouches-after-its-kept-revoke.md) | open |
 | [With the store down, a stop with an abandoned permit stayed pending and named no wait](archive/abandoned-stop-stays-pending.md) | fixed in part |
 | [An acknowledged stop was answered as forced once its root was archived or restored](archive/acknowledged-stop-turns-forced.md) | fixed in part |
 | [A member that stayed up, and lagged, let two rolled-back members skip the check](archive/lagging-member-clears-rollback.md) | fixed in part |
@@ -201,6 +203,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Losing generation.json ended the archive](archive/lost-claim-ends-archive.md) | fixed |
 | [After a change of leader, a pack that the store lost was not uploaded again](archive/lost-pack-after-restart.md) | fixed |
 | [`status` said that a restore point had been read back, after its store had gone](archive/lost-point-called-whole.md) | fixed |
+| [Roots act before their kept revokes when many were kept, although no shard is down](archive/many-kept-revokes-outlast-the-hold.md) | fixed |
 | [The folder keeps a revoke that took nothing, and forgets one that took an epoch](archive/misspelt-unseen-revoke-stays-in-folder.md) | fixed |
 | [A moved archive was called sound before it had the last packs](archive/move-called-sound-too-early.md) | fixed |
 | [The note of an archive's move refused good restores](archive/move-note-refused-good-restores.md) | fixed |
@@ -254,6 +257,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [After a restore, a new carrier takes a lost carrier's id, and acts under a root whose revoke is acknowledged](archive/reused-carrier-id-acts-under-ended-root.md) | fixed |
 | [`rootfence revoke` sends nothing to a waiting shard if another of its roots answers](archive/revoke-command-skips-waiting-shard.md) | fixed |
 | [Revoking a key on old disks hid the control group's rollback](archive/revoke-hides-control-rollback.md) | fixed |
+| [During an outage, `rootfence revoke TOKEN` calls the token invalid input](archive/revoke-of-token-calls-outage-invalid.md) | fixed |
 | [Roots expired while a half-upgraded cluster waited for the archive](archive/roots-expire-midway-through-upgrade.md) | fixed |
 | [A second restore's claim stopped no old node](archive/second-restores-claim-stops-no-old-node.md) | fixed |
 | [A corrected move forgot where the nodes were writing](archive/second-set-forgets-old-place.md) | fixed |
@@ -392,6 +396,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [A failed read makes a revoke wait for another root's helper](mcp/failed-read-ties-revoke-to-others-helper.md) | open |
+| [Finished jobs' failed reads make the gateway refuse every new carrier's reads](mcp/finished-jobs-failed-reads-block-root.md) | open |
 | [A stdio server's list of tools once did not come](mcp/mcp-listing-hung-once.md) | open |
 | [A read that failed long ago makes a revoke need the gateway](mcp/old-failed-read-holds-revoke.md) | open |
 | [A sealed sub-agent's thread goes on after the stop of its parent](mcp/stop-spares-sealed-childs-thread.md) | open |
@@ -632,11 +637,11 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Behind PgBouncer, a stopped process holds up a revoke](postgres-and-river/pgbouncer-stopped-holder-holds-revoke.md) | open |
 | [A plugin that encrypts arguments made a repeated insert act twice](postgres-and-river/plugin-makes-repeated-insert-act-twice.md) | open |
 | [A slow COMMIT behind a full PgBouncer is rolled back](postgres-and-river/slow-commit-behind-full-pooler.md) | open |
-| [The advice of KEY_REUSED loses a live agent's duplicate](postgres-and-river/advised-cancel-loses-heirs-job.md) | fixed in part |
 | [A refused follow-up held the revoke that had refused it](postgres-and-river/follow-up-insert-holds-revoke.md) | fixed in part |
 | [A rebound agent's unique job ran twice](postgres-and-river/rebound-parents-unique-job-runs-twice.md) | fixed in part |
 | [A stopped carrier's unique job swallowed a live sibling's insert](postgres-and-river/stopped-siblings-unique-job-swallows-insert.md) | fixed in part |
 | [A suspension spent a River job's attempt](postgres-and-river/suspension-spends-jobs-attempt.md) | fixed in part |
+| [The advice of KEY_REUSED loses a live agent's duplicate](postgres-and-river/advised-cancel-loses-heirs-job.md) | fixed |
 | [A COMMIT that was cancelled before its standby had it was confirmed](postgres-and-river/cancelled-commit-before-standby.md) | fixed |
 | [A guard's Close did not order its settlements before its return](postgres-and-river/close-without-ordering.md) | fixed |
 | [pgguard rolls back a COMMIT that waits 10 s for a lock, though nothing is revoked](postgres-and-river/commit-that-waits-for-lock-fails.md) | fixed |
@@ -666,6 +671,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A resolver of another role did not cancel a slow COMMIT](postgres-and-river/signalling-resolver-leaves-slow-commit.md) | fixed |
 | [pgguard hung on a connection that fell silent at COMMIT](postgres-and-river/silent-connection-hangs-commit.md) | fixed |
 | [pgguard rolled back every COMMIT that took over 10 s](postgres-and-river/slow-commit-never-commits.md) | fixed |
+| [A parent's stopped duplicate of a unique job swallows its next insert](postgres-and-river/stopped-heir-swallows-parents-insert.md) | fixed |
 | [A unique job spends a second on each stopped duplicate](postgres-and-river/stopped-heirs-delay-unique-job.md) | fixed |
 | [A suspension made a job with one attempt act twice](postgres-and-river/suspension-repeats-jobs-effect.md) | fixed |
 | [Two promotions gave one identity](postgres-and-river/two-promotions-one-identity.md) | fixed |
@@ -832,6 +838,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 |---|---|
 | [With one node gone and a second disk lost, no command brings the group back](replication/lost-node-and-lost-disk-have-no-way-out.md) | open |
 | [One member that is low on disk stops its groups' effects](replication/one-low-disk-stops-effects.md) | open |
+| [A node with a slow disk cannot be replaced while repair is off](replication/slow-disk-cannot-be-replaced.md) | open |
 | [A handover ends calls as unknown while every disk is slow](replication/slow-disks-spoil-handover.md) | open |
 | [A member on a backup overwrote the newest disks, or spliced its history onto theirs](replication/backup-overwrites-newest-disks.md) | fixed in part |
 | [A write that waited for a processor passed for a slow disk](replication/busy-writer-passes-for-slow-disk.md) | fixed in part |
@@ -1012,6 +1019,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A request's own token reached the API in its body](secrets/token-in-body-reaches-api.md) | fixed |
 | [A token in an idempotency key reached the ledger, auditors and the API](secrets/token-in-key-reaches-ledger.md) | fixed |
 | [Auditors could read the secret in a trust's keys URL](secrets/trusts-keys-url-shows-secret.md) | fixed |
+| [While a new OAuth token waits, a 401 with no proved end leaves other roots' permits open](secrets/unended-401-strands-later-calls.md) | fixed |
 | [The resolver was asked as another tenant](secrets/unmarked-key-asks-wrong-tenant.md) | fixed |
 | [The upgrade stopped one of two services that shared an OAuth client](secrets/upgrade-stops-service-with-shared-client.md) | fixed |
 | [An answer in UTF-16 showed the credential](secrets/utf16-answer-shows-credential.md) | fixed |
@@ -1073,13 +1081,16 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [Some fixes of 0.7.0 left weaker tests](tests/fixes-left-weaker-tests.md) | fixed in part |
-| [The hostile table failed on a crowded machine](tests/hostile-table-on-a-crowded-machine.md) | fixed in part |
 | [The race stage did not check real nodes and edges](tests/race-stage-skips-the-nodes.md) | fixed in part |
 | [Two tests were eased after a failure](tests/tests-that-were-eased.md) | fixed in part |
 | [The simulator's audit insisted on an effect from a carrier that was sealed meanwhile](tests/audit-insists-on-sealed-carrier.md) | fixed |
 | [The test of a node that is behind failed on a crowded machine](tests/backlog-test-fails-when-a-probe-is-late.md) | fixed |
+| [The tests of an edge's backlog raced with the client's watcher](tests/backlog-tests-raced-with-the-watcher.md) | fixed |
+| [Three fixed cases failed on a starved machine](tests/cases-on-a-starved-machine.md) | fixed |
 | [The independent check called a restore's abandoned permits violations](tests/checker-blames-abandoned-rows.md) | fixed |
 | [The drill reported its own lateness as a broken promise](tests/drill-blames-late-retries.md) | fixed |
+| [The hostile table failed on a crowded machine](tests/hostile-table-on-a-crowded-machine.md) | fixed |
+| [A stall of a few seconds could fail four integration tests](tests/integration-tests-that-a-stall-failed.md) | fixed |
 | [The gateway's tests ran out of time under the race detector](tests/large-tool-list-starves-gateway-tests.md) | fixed |
 | [Building the mutants took CI past its time](tests/mutants-builds-starve-other-stages.md) | fixed |
 | [The index called entries fixed whose own text left something open](tests/open-remainders-are-called-fixed.md) | fixed |
