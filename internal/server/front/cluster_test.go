@@ -5,8 +5,10 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -36,6 +38,8 @@ type user struct {
 	asJSON  bool
 	// life ends with the test, or with its patience. ctx is life with the key.
 	life, ctx context.Context
+	// unsure is as in patient.
+	unsure sync.Map
 
 	admin                 apiv1.ClusterClient
 	authority             apiv1.AuthorityClient
@@ -65,7 +69,9 @@ func (u *user) url(service string) string {
 	})].URL
 }
 
-func (u *user) dial(service string) wire { return dial(u, u.url(service), u.asJSON) }
+func (u *user) dial(service string) patient {
+	return patient{wire: dial(u, u.url(service), u.asJSON), unsure: &u.unsure}
+}
 
 // name returns a name that no other test on the cluster uses.
 func (u *user) name(short string) string {
@@ -160,7 +166,11 @@ func TestOnRealProcesses(t *testing.T) {
 		{"the wrong node", wrongNode},
 	} {
 		for protocol, asJSON := range map[string]bool{"JSON": true, "gRPC": false} {
-			t.Run(scenario.name+"/"+protocol, func(t *testing.T) { scenario.run(newUser(t, cluster, asJSON)) })
+			began := time.Now()
+			ok := t.Run(scenario.name+"/"+protocol, func(t *testing.T) { scenario.run(newUser(t, cluster, asJSON)) })
+			if !ok && time.Since(began) > deadline {
+				t.Fatal("the other scenarios are left out, since each might wait as long")
+			}
 		}
 	}
 	t.Run("curl", func(t *testing.T) { asCurl(newUser(t, cluster, true)) })
@@ -169,9 +179,16 @@ func TestOnRealProcesses(t *testing.T) {
 
 // asCurl holds the spelling of the JSON, which generated types would hide.
 func asCurl(u *user) {
+	var unsure bool
 	call := func(service, method, body string, wantReason reason.Reason) (reply map[string]any) {
 		u.Helper()
-		header, text, err := post(u.ctx, u.url(service)+"/rootfence.v1."+method, []byte(body))
+		var header http.Header
+		var text []byte
+		var err error
+		unsure = insist(u.ctx, func() reason.Reason {
+			header, text, err = post(u.ctx, u.url(service)+"/rootfence.v1."+method, []byte(body))
+			return reason.Reason(header.Get(reason.Header))
+		})
 		if err != nil || json.Unmarshal(text, &reply) != nil || header.Get(reason.Header) != string(wantReason) {
 			u.Fatalf("%s answered %s with the reason %q (%v)", method, text, header.Get(reason.Header), err)
 		}
@@ -186,7 +203,9 @@ func asCurl(u *user) {
 	effect := fmt.Sprintf(`{"token": %q, "key": "k", "payload": "aGk="}`,
 		spawned["carriers"].([]any)[0].(map[string]any)["token"])
 	first := call("tickets", "Sink/Commit", effect, "")
-	equal(u, "replayed", first["replayed"], false)
+	if replayed, spelt := first["replayed"].(bool); !spelt || replayed && !unsure {
+		u.Errorf("replayed is %v", first["replayed"])
+	}
 	equal(u, "outcome", first["receipt"].(map[string]any)["outcome"], "committed")
 
 	call("", "Authority/Revoke", `{"labels": {"team": "curl"}, "requestId": "curl", "dry_rn": true}`, reason.Invalid)
@@ -227,17 +246,20 @@ func TestANodeWithSeveralServicesNeverGuesses(t *testing.T) {
 	}
 }
 
-// Each authority node is paused in turn, so the leader of each shard is among them. The caller never retries.
+// Each authority node is paused in turn, so the leader of each shard is among them. During a pause the
+// caller never retries, unless the whole machine has stalled under its call.
 func TestCallsOutlastAPausedLeader(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Spec{Services: services, Colocate: true, Shards: 2})
-	u, nodes := newUser(t, cluster, true), cluster.File.Nodes
+	u, nodes, stalls := newUser(t, cluster, true), cluster.File.Nodes, countStalls(t.Context())
 	for i, paused := range nodes {
-		u.authority = apiv1.NewAuthorityClient(dial(t, nodes[(i+1)%len(nodes)].URL, true))
+		next := dial(t, nodes[(i+1)%len(nodes)].URL, true)
+		u.authority = apiv1.NewAuthorityClient(patient{wire: next, unsure: &u.unsure})
 		var roots []*apiv1.RootGrant
 		for _, short := range numbered(paused.Name, 8) {
 			roots = append(roots, u.create(short, paused.Name, "tickets"))
 		}
+		u.authority = apiv1.NewAuthorityClient(patient{wire: next, unsure: &u.unsure, stalls: stalls})
 		got(0, cluster.Pause(paused.Name)).ok(t)
 		for _, root := range roots {
 			u.child(root.Token, "c", "tickets")

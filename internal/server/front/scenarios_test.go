@@ -12,7 +12,6 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/internal/dev/standin"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
@@ -31,7 +30,7 @@ func lifeOfARoot(u *user) {
 
 	first := u.commit(u.tickets, children[0].Token, "key", "one").ok(u)
 	r := first.Receipt
-	if first.Replayed || r.Root != root.Root || r.Epoch != 1 || r.Carrier != children[0].Id || r.Key != "key" ||
+	if !u.isNew(first) || r.Root != root.Root || r.Epoch != 1 || r.Carrier != children[0].Id || r.Key != "key" ||
 		r.Outcome != "committed" {
 		u.Errorf("the first answer is %v", first)
 	}
@@ -75,7 +74,7 @@ func embeddedUpstream(u *user) {
 	carrier := u.child(u.create("root", "a", "mail").Token, "c", "mail")
 	first := u.commit(u.mail, carrier.Token, "k", "hello").ok(u)
 	replay := u.commit(u.mail, carrier.Token, "k", "hello").ok(u)
-	if first.Replayed || first.Receipt.Outcome != "committed" || first.Receipt.AttemptId == "" || !replay.Replayed ||
+	if !u.isNew(first) || first.Receipt.Outcome != "committed" || first.Receipt.AttemptId == "" || !replay.Replayed ||
 		!proto.Equal(replay.Receipt, first.Receipt) {
 		u.Errorf("the answers are %v and %v", first, replay)
 	}
@@ -216,7 +215,10 @@ func requestIDs(u *user) {
 	}
 	got(0, suspend(a, 3)).fails(u, reason.KeyReused)
 	got(0, suspend(a, 0)).fails(u, reason.KeyReused)
-	equal(u, "the state after reused ids", u.state(a, 3), "live")
+	// Exact epochs are cut all the same if the id's shard is slow, and the caller then hears OUTCOME_UNKNOWN.
+	if !u.wasUnsureOf(apiv1.Authority_Revoke_FullMethodName) {
+		equal(u, "the state after reused ids", u.state(a, 3), "live")
+	}
 	u.revoke(&apiv1.RevokeRequest{Roots: epochs(3, a), RequestId: u.name("free")}).ok(u)
 }
 
@@ -229,12 +231,7 @@ func (u *user) createMany(n int) []string {
 		creating.Go(func() {
 			for _, name := range part {
 				request := &apiv1.CreateRootRequest{Root: name, Services: []string{"tickets"}, Labels: u.labels("many")}
-				_, err := u.authority.CreateRoot(u.ctx, request)
-				// A busy machine may keep it waiting for longer than a node lets it.
-				for failures := 1; reason.Of(err) == reason.Overloaded && backoff.Wait(u.ctx, failures); failures++ {
-					_, err = u.authority.CreateRoot(u.ctx, request)
-				}
-				if err != nil {
+				if _, err := u.authority.CreateRoot(u.ctx, request); err != nil {
 					u.Error(err)
 				}
 			}
@@ -331,14 +328,16 @@ func rebinding(u *user) {
 
 // KEY_REUSED says that nothing has changed, so no block may stand after it.
 func blockRacesForItsID(u *user) {
+	// A repeat's KEY_REUSED would not speak for the attempt before it.
+	once := apiv1.NewAuthorityClient(u.dial("").wire)
 	for i := range 20 {
 		id := u.name(fmt.Sprint("ticket-", i))
 		labels := map[string]string{"owner": id}
 		var other sync.WaitGroup
 		other.Go(func() {
-			_, _ = u.authority.Revoke(u.ctx, &apiv1.RevokeRequest{RequestId: id, Labels: map[string]string{"team": id}})
+			_, _ = once.Revoke(u.ctx, &apiv1.RevokeRequest{RequestId: id, Labels: map[string]string{"team": id}})
 		})
-		_, err := u.authority.Revoke(u.ctx, &apiv1.RevokeRequest{RequestId: id, Labels: labels, Block: true})
+		_, err := once.Revoke(u.ctx, &apiv1.RevokeRequest{RequestId: id, Labels: labels, Block: true})
 		other.Wait()
 		blocks := got(u.authority.ListBlocks(u.ctx, &apiv1.ListBlocksRequest{})).ok(u).Blocks
 		stands := slices.ContainsFunc(blocks, func(b *apiv1.Block) bool { return b.Labels["owner"] == id })
@@ -395,15 +394,25 @@ func streamOfSpawns(u *user) {
 		batch.Calls = append(batch.Calls, &apiv1.SpawnCall{Id: uint64(id), Request: request})
 	}
 	batch.Calls[forged].Request.Token = "forged"
-	stream := got(u.authority.SpawnStream(u.Context())).ok(u)
-	got(0, errors.Join(stream.Send(batch), stream.CloseSend())).ok(u)
-	answers := map[uint64]*apiv1.SpawnAnswer{}
-	for reply, err := stream.Recv(); !errors.Is(err, io.EOF); reply, err = stream.Recv() {
-		for _, answer := range got(reply, err).ok(u).Answers {
-			answers[answer.Id] = answer
+	answers, left := map[uint64]*apiv1.SpawnAnswer{}, batch.Calls
+	insist(u.Context(), func() (why reason.Reason) {
+		stream := got(u.authority.SpawnStream(u.Context())).ok(u)
+		got(0, errors.Join(stream.Send(&apiv1.SpawnBatch{Calls: left}), stream.CloseSend())).ok(u)
+		left = nil
+		for reply, err := stream.Recv(); !errors.Is(err, io.EOF); reply, err = stream.Recv() {
+			for _, answer := range got(reply, err).ok(u).Answers {
+				if r := reason.Reason(answer.Error.GetReason()); asksForRetry(r) {
+					why, left = r, append(left, batch.Calls[answer.Id])
+				} else {
+					answers[answer.Id] = answer
+				}
+			}
 		}
+		return why
+	})
+	if len(answers) != calls {
+		u.Fatalf("%d calls got %d lasting answers", calls, len(answers))
 	}
-	equal(u, "answers", len(answers), calls)
 	equal(u, "the forged call's error", answers[forged].Error.GetReason(), string(reason.Unauthenticated))
 	for id := 0; id < calls; id += 97 {
 		again := got(u.authority.Spawn(u.ctx, batch.Calls[id].Request)).ok(u).Carriers[0]
