@@ -50,6 +50,9 @@ func (p patient) Invoke(ctx context.Context, method string, request, reply any, 
 		proto.Reset(reply.(proto.Message))
 		err = p.wire.Invoke(ctx, method, request, reply)
 		if failure, ok := errors.AsType[*reason.Error](err); ok && excused() {
+			if failure.Reason == reason.InProgress && method == apiv1.Authority_Rebind_FullMethodName {
+				return reason.OutcomeUnknown // A partition was slow to confirm its grant.
+			}
 			return failure.Reason
 		}
 		if list, ok := reply.(interface{ GetUnreachable() []string }); ok && len(list.GetUnreachable()) > 0 {

@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** The scenarios made each call once. After a stall, a healthy cluster rightly answers `OVERLOADED`, `STALE_VIEW`, `UNAVAILABLE` or `OUTCOME_UNKNOWN`, and asks for the call again.
 
-**Fix.** The scenarios repeat a call after those four answers, and after a list that names an unreachable group, for up to a minute. A first commit may be a replay only if a commit's outcome was unknown. Likewise, a reused request id may have cut its epoch only if a revoke's outcome was unknown. `TestCallsOutlastAPausedLeader` is about callers that never retry, so during a pause it repeats a call only if the test's own process stood still for 250 ms under that call.
+**Fix.** The scenarios repeat a call after those four answers, after a rebind's `IN_PROGRESS`, and after a list that names an unreachable group, for up to a minute. A first commit may be a replay only if a commit's outcome was unknown. Likewise, a reused request id may have cut its epoch only if a revoke's outcome was unknown. `TestCallsOutlastAPausedLeader` is about callers that never retry, so during a pause it repeats a call only if the test's own process stood still for 250 ms under that call.
 
 **A wrong first attempt.** Repeating every call broke the scenario in which a block races for its request id. The `KEY_REUSED` of a repeat says nothing of the attempt before it, so those two revokes are still sent once.
 
