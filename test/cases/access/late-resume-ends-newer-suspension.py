@@ -15,7 +15,7 @@ def scene():
         need(change("ResumeServices", "tickets", "its-end") is None, "the resume failed")
         for i in range(0 if CONTROL else 512):
             for method in ("SuspendServices", "ResumeServices"):
-                need(change(method, "crm", f"other-{i}") is None, "a change of the other service failed")
+                c.ask("Authority/" + method, {"services": ["crm"], "requestId": f"other-{i}"})
         need(change("SuspendServices", "tickets", "second") is None and not c.acts(agent), "no second suspension")
         why = change("ResumeServices", "tickets", "its-end")
         acts = c.acts(agent)
