@@ -1089,6 +1089,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Three fixed cases failed on a starved machine](tests/cases-on-a-starved-machine.md) | fixed |
 | [The independent check called a restore's abandoned permits violations](tests/checker-blames-abandoned-rows.md) | fixed |
 | [The drill reported its own lateness as a broken promise](tests/drill-blames-late-retries.md) | fixed |
+| [The front's tests on real processes took a stall for a failure](tests/fronts-scenarios-took-a-stall-for-a-failure.md) | fixed |
 | [The hostile table failed on a crowded machine](tests/hostile-table-on-a-crowded-machine.md) | fixed |
 | [A stall of a few seconds could fail four integration tests](tests/integration-tests-that-a-stall-failed.md) | fixed |
 | [The gateway's tests ran out of time under the race detector](tests/large-tool-list-starves-gateway-tests.md) | fixed |
