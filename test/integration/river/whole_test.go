@@ -19,6 +19,26 @@ import (
 	"github.com/rootfence/rootfence/test/fleet"
 )
 
+// awaitedPermit returns the permit that a job's run has left open, once the job has been snoozed for it.
+// Snoozes for an outage may come before that run.
+func (r *rig) awaitedPermit(job int64) string {
+	r.Helper()
+	var open *apiv1.ListPermitsResponse
+	r.Until("the job's run has a permit", func() bool {
+		if r.runs.Load() == 0 {
+			return false
+		}
+		var err error
+		if open, err = r.Client.ListPermits(r.Ctx, &apiv1.ListPermitsRequest{Service: service}); !fleet.Passing(err) {
+			r.Must(err)
+		}
+		return len(open.GetPermits()) > 0
+	})
+	const snoozes = "coalesce((metadata ->> 'snoozes')::int, 0)"
+	r.reaches(job, snoozes+" >= 2 + "+r.field(job, snoozes+"::text"))
+	return open.Permits[0].Permit
+}
+
 // inSteps is a worker whose second step ends with the error.
 func inSteps(stepErr, workErr error) func(context.Context) error {
 	return func(ctx context.Context) error {
@@ -141,11 +161,9 @@ func TestAStepWhoseActWasNotDoneRunsAgain(t *testing.T) {
 				return nil
 			})
 			if c.onlyAct == nil {
-				r.reaches(job, snoozed)
-				open, err := r.Client.ListPermits(r.Ctx, &apiv1.ListPermitsRequest{Service: service})
-				r.Must(err)
-				_, err = r.Client.SettlePermit(r.Ctx, &apiv1.SettlePermitRequest{
-					Permit: open.Permits[0].Permit, Outcome: "failed", Note: "the bank has not paid",
+				permit := r.awaitedPermit(job)
+				_, err := r.Client.SettlePermit(r.Ctx, &apiv1.SettlePermitRequest{
+					Permit: permit, Outcome: "failed", Note: "the bank has not paid",
 				})
 				r.Must(err)
 			}
@@ -254,11 +272,9 @@ func TestAJobDoesNotCompleteWithoutTheRestOfItsWorker(t *testing.T) {
 				return c.work(ctx, func(ctx context.Context) error { return riverguard.Act(ctx, c.bank) },
 					func(context.Context) error { return c.shipErr })
 			})
-			r.reaches(job, snoozed)
-			open, err := r.Client.ListPermits(r.Ctx, &apiv1.ListPermitsRequest{Service: service})
-			r.Must(err)
-			_, err = r.Client.SettlePermit(r.Ctx, &apiv1.SettlePermitRequest{
-				Permit: open.Permits[0].Permit, Outcome: "committed", ExternalRef: "payment 7", Note: "it was paid",
+			permit := r.awaitedPermit(job)
+			_, err := r.Client.SettlePermit(r.Ctx, &apiv1.SettlePermitRequest{
+				Permit: permit, Outcome: "committed", ExternalRef: "payment 7", Note: "it was paid",
 			})
 			r.Must(err)
 			r.reaches(job, "finalized_at IS NOT NULL")
