@@ -14,7 +14,7 @@ import (
 )
 
 // A run that starts overdue children closes one workflow task after its code has returned. Meanwhile it refuses
-// updates, and keeps signals for the run that continues it.
+// updates, and keeps signals for the run that continues it. After a request to cancel, no run continues it.
 // See journal/bugs/temporal/detached-childs-start-loses-signal.md.
 
 const (

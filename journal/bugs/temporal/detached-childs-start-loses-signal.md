@@ -13,7 +13,7 @@ An update in the same moment was accepted, and its change was lost with the run'
 
 **Cost.** Such a signal loses its own headers. A next run that a worker of 0.6.0 or of the other language begins does not get the signals, and after a TypeScript run it sees further arguments. Signals are handed on only while they and the arguments fit in 1.5 MB.
 
-**What stays open.** A run that completes or fails has no next run, so its signal goes unread. A request to cancel is not handed on either.
+**What stays open.** A run that completes or fails has no next run, so its signal goes unread.
 Temporal starts no child of a run that has closed, and a run that is open accepts signals. So a child that is held until the close cannot be started without this moment, and the other choices are worse:
 
 - Not to start the child, as in 0.6.0, loses it every time. A signal is lost only if it comes within two workflow tasks.

@@ -1,6 +1,7 @@
 // A run that starts overdue children closes one workflow task after its code has returned. Meanwhile it refuses
 // updates, and keeps signals for the run that continues it. Their arguments follow that run's own, since a codec
-// does not encode headers. See journal/bugs/temporal/detached-childs-start-loses-signal.md.
+// does not encode headers. After a request to cancel, no run continues it.
+// See journal/bugs/temporal/detached-childs-start-loses-signal.md.
 import { defaultPayloadConverter, type Payload } from "@temporalio/common";
 import { patched, workflowInfo } from "@temporalio/workflow";
 import type { Command, Job } from "./relay.js";
@@ -25,9 +26,11 @@ interface Handed {
 export class Closing {
   readonly #signals: NonNullable<Job["signalWorkflow"]>[] = [];
   readonly #outbox: Command[] = [];
+  #cancelled = false;
 
   /** Reports whether the SDK is to get a job that has come after the run's code returned. */
-  admits({ signalWorkflow: signal, doUpdate: update }: Job): boolean {
+  admits({ signalWorkflow: signal, doUpdate: update, cancelWorkflow }: Job): boolean {
+    if (cancelWorkflow) this.#cancelled = true;
     if (signal) this.#signals.push(signal);
     if (!update?.runValidator) return !signal;
     this.#outbox.push({ updateResponse: { protocolInstanceId: update.protocolInstanceId, rejected: refusal } });
@@ -39,9 +42,10 @@ export class Closing {
     return this.#outbox.splice(0);
   }
 
-  /** Adds the signals to a command that continues the run. */
-  handSignalsOn(command: Command): Command {
+  /** Adds the signals to a command that continues the run, or replaces that command after a request to cancel. */
+  pass(command: Command): Command {
     const next = command.continueAsNewWorkflowExecution;
+    if (next && this.#cancelled) return { cancelWorkflowExecution: {} };
     if (!next || this.#signals.length === 0) return command;
     const args = [...(next.arguments ?? [])];
     const handed: Handed = { run: workflowInfo().runId, args: args.length, signals: [] };

@@ -123,7 +123,7 @@ export function interceptors(): WorkflowInterceptors {
           const passed = commands.flatMap((command) => activities.pass(command)).flatMap((one) => children.pass(one));
           const all = [...first, ...children.released(), ...passed].flatMap((one) => endings.pass(one));
           const last = [...closing.released(), ...all, ...endings.released()];
-          return { commands: last.map((one) => closing.handSignalsOn(one)) };
+          return { commands: last.map((one) => closing.pass(one)) };
         },
       },
     ],
