@@ -35,6 +35,16 @@ const heirsKey, takenKey = "rootfence_heirs", "rootfence_heirs_taken"
 // refuse it would fail the inserts of a job that many live parents share.
 const maxHeirs = 200
 
+// hasRoomFor lets the first maxHeirs parents leave an heir each, even if one of them has filled the row with carriers
+// that were stopped. A row therefore has fewer than twice maxHeirs.
+func (s succession) hasRoomFor(heir carrier) bool {
+	parents := map[string]bool{}
+	for _, c := range s.Heirs {
+		parents[c.Parent] = true
+	}
+	return len(s.Heirs) < maxHeirs || len(parents) < maxHeirs && !parents[heir.Parent]
+}
+
 // noSteps clears River's record of a job's resumable steps.
 const noSteps = `{"river:resumable_step": null, "river:resumable_cursor": null}`
 
@@ -87,7 +97,7 @@ func (f *Fence) addHeir(
 	if err := json.Unmarshal(row.Metadata, &s); err != nil {
 		return err
 	}
-	if len(s.Heirs) >= maxHeirs {
+	if !s.hasRoomFor(heir) {
 		return nil
 	}
 	if known, err := f.hasStandIn(ctx, append([]carrier{own}, s.waiting()...), heir); known || err != nil {

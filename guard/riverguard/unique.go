@@ -65,6 +65,11 @@ func (f *Fence) check(ctx context.Context, request *apiv1.CheckCarrierRequest) (
 	return found, err
 }
 
+// checkKept asks about a carrier that a row keeps.
+func (f *Fence) checkKept(ctx context.Context, c carrier) (*apiv1.CheckCarrierResponse, error) {
+	return f.check(ctx, &apiv1.CheckCarrierRequest{Token: c.Sealed, SealedFor: f.Service})
+}
+
 // scopeUniqueKeys makes each unique job unique among the jobs of its root, and names its parent in its carrier.
 func (f *Fence) scopeUniqueKeys(
 	ctx context.Context, parentToken string, jobs []*rivertype.JobInsertParams, carriers []carrier, unique uniqueJobs,
@@ -144,7 +149,7 @@ func (u uniqueJob) holds(ctx context.Context, job *rivertype.JobRow) (bool, erro
 		return false, nil //nolint:nilerr // A job that this client cannot read stands in for none.
 	}
 	for _, c := range append([]carrier{own}, waitingHeirs(job)...) {
-		found, err := u.fence.check(ctx, &apiv1.CheckCarrierRequest{Token: c.Sealed, SealedFor: u.fence.Service})
+		found, err := u.fence.checkKept(ctx, c)
 		switch {
 		case errors.Is(err, reason.Unauthenticated):
 		case err != nil:
@@ -165,7 +170,14 @@ func (f *Fence) checkStandIn(ctx context.Context, standing *rivertype.JobRow) er
 	if err != nil || standing.FinalizedAt != nil || own.Sealed == "" {
 		return err
 	}
-	for _, c := range append([]carrier{own}, waitingHeirs(standing)...) {
+	heirs := waitingHeirs(standing)
+	switch found, err := f.checkKept(ctx, own); {
+	case errors.Is(err, reason.Unauthenticated):
+		heirs = nil // Without the job's own token no worker can tell whether it has acted, so none passes it on.
+	case !found.GetEnded():
+		return err
+	}
+	for _, c := range heirs {
 		if ended, err := f.hasEnded(ctx, c); !ended {
 			return err
 		}
@@ -176,7 +188,7 @@ func (f *Fence) checkStandIn(ctx context.Context, standing *rivertype.JobRow) er
 
 // hasEnded reports whether the cluster says that a row's carrier has ended, or does not accept its token.
 func (f *Fence) hasEnded(ctx context.Context, c carrier) (bool, error) {
-	found, err := f.check(ctx, &apiv1.CheckCarrierRequest{Token: c.Sealed, SealedFor: f.Service})
+	found, err := f.checkKept(ctx, c)
 	if errors.Is(err, reason.Unauthenticated) {
 		return true, nil
 	}

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a tester of the connectors, who read the River guard's code. Three agents inserted a unique job. The first agent was stopped, and so was the carrier of the second agent's duplicate. The second agent inserted the job again with another key, and that insert succeeded. Once the third agent had been stopped too, the job was cancelled, although the second agent and its new carrier were live.
+**Found by** a tester of the connectors, who read the River guard's code, and separately by a tester of the clients. Three agents inserted a unique job. The first agent was stopped, and so was the carrier of the second agent's duplicate. The second agent inserted the job again with another key, and that insert succeeded. Once the third agent had been stopped too, the job was cancelled, although the second agent and its new carrier were live.
 
 **Cause.** `addHeir` kept one carrier of each parent, whether or not that carrier had ended. A live job's row lost such an insert in the same way.
 

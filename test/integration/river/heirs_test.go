@@ -68,6 +68,19 @@ func TestAParentWhoseDuplicateWasStoppedLeavesOneMoreHeir(t *testing.T) {
 	}
 }
 
+func TestAJobWhoseTokenIsRefusedStandsForNoDuplicateDespiteALiveHeir(t *testing.T) {
+	r := start(t)
+	agents := r.Root("run", 2, service)
+	job := r.enqueue(agents[0], "first", onePerQueue)
+	r.enqueue(agents[1], "second", onePerQueue)
+	_, err := r.pg.Pool.Exec(r.Ctx, `UPDATE river_job SET metadata = jsonb_set(metadata,
+		'{rootfence_carrier,sealed}', to_jsonb(left(metadata #>> '{rootfence_carrier,sealed}', -8) || 'AAAAAAAA'))`)
+	r.Must(err)
+	r.reaches(job, "jsonb_array_length(metadata -> 'rootfence_heirs') = 1")
+	_, err = r.inserter.Insert(riverguard.WithParent(r.Ctx, agents[0].Token, "again"), invoice{"again"}, onePerQueue)
+	r.Want(err, reason.KeyReused)
+}
+
 func TestAnHeirResumesOnlyWithTheSameArguments(t *testing.T) {
 	for customer, want := range map[string]string{"acme": "ship from 7", "globex": "reserve, ship from 0"} {
 		t.Run(customer, func(t *testing.T) {
