@@ -29,6 +29,9 @@ func (j *judgement) judgeCertificates(e *epoch) {
 		return
 	}
 	j.count("final certificates: "+final.Verdict, 1)
+	if final.Stop.Rest != "" && !e.isPartial() {
+		j.flag(stopsTakeTheirSet, "%s is no carrier's stop, and its certificate says %v", e, final.Stop)
+	}
 	j.judgeManifest(e, final)
 	j.judgeFinal(e, final)
 	j.judgeEndings(e, final)

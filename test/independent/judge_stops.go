@@ -12,12 +12,6 @@ import (
 // stopped is how a certificate marks a carrier that an earlier stop had taken.
 const stopped = "stopped"
 
-// A partial stop's certificate says with one of these how the cut has ended that took the other descendants.
-const (
-	restElsewhere = "elsewhere"
-	restForced    = "forced"
-)
-
 // stop is a carrier that an operator has named, under one of its roots. A seal names none.
 type stop struct {
 	named *carrier
@@ -43,13 +37,6 @@ func (e *epoch) mustList(c *carrier) bool {
 func (e *epoch) mayList(id string) bool {
 	final := e.final()
 	return final == nil || slices.ContainsFunc(final.Carriers, func(listed entry) bool { return listed.ID == id })
-}
-
-func (e *epoch) isPartial() bool { return e.final() != nil && e.final().Stop.Rest != "" }
-
-// leavesOut reports that a partial stop has left the carrier to another cut. It must list the named one.
-func (e *epoch) leavesOut(c *carrier) bool {
-	return e.isPartial() && c != e.stop.named && !e.mayList(c.id)
 }
 
 func (h *history) stopOf(named *carrier, under *epoch) *epoch {
@@ -116,6 +103,9 @@ func (j *judgement) judgeStop(e *epoch) {
 	if want := (stopStatement{under.root, under.number, named.id, j.restOf(e)}); final.Stop != want {
 		j.flag(stopsTakeTheirSet, "%s is the stop %v, and its certificate says %v", e, want, final.Stop)
 	}
+	if e.isPartial() {
+		j.judgePartialStop(e)
+	}
 	for _, entry := range final.Carriers {
 		// The client may never have learnt the id of a child.
 		birth, _ := splitNumber(entry.ID)
@@ -132,27 +122,6 @@ func (j *judgement) judgeStop(e *epoch) {
 		j.flag(stopsTakeTheirSet, "%s exports %d rows, and %s has %d of its carriers",
 			e, len(e.ledger), under, len(own))
 	}
-}
-
-// restOf returns what a partial stop must say of the descendants that it may lack. A whole stop has them, or else
-// the epoch's revoke. If that cut had not begun when the stop ended, the stop has no right to be partial.
-func (j *judgement) restOf(e *epoch) string {
-	if !e.isPartial() {
-		return ""
-	}
-	other := e.stop.under
-	for _, s := range j.stops {
-		if s.stop.under == e.stop.under && s.stop.takes(e.stop.named) && !s.isPartial() && s.cutSent < other.cutSent {
-			other = s
-		}
-	}
-	switch final := other.final(); {
-	case final == nil || other.cutSent > j.ends[e]:
-		return ""
-	case final.Forced:
-		return restForced
-	}
-	return restElsewhere
 }
 
 // judgeEndings checks what a final certificate says had become of each carrier before the cut.
