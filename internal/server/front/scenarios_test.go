@@ -200,6 +200,7 @@ func requestIDs(u *user) {
 	for range 2 {
 		u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, b), RequestId: u.name("exact")}).ok(u)
 	}
+	u.unsure.Delete(apiv1.Authority_Revoke_FullMethodName) // No earlier revoke can have cut the third epoch.
 	for _, used := range []string{"exact", "newest", "by-labels"} {
 		u.revoke(&apiv1.RevokeRequest{Roots: epochs(3, a), RequestId: u.name(used)}).fails(u, reason.KeyReused)
 	}

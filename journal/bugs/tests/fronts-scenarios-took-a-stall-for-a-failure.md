@@ -11,3 +11,7 @@ Status: fixed.
 **A wrong first attempt.** Repeating every call broke the scenario in which a block races for its request id. The `KEY_REUSED` of a repeat says nothing of the attempt before it, so those two revokes are still sent once.
 
 **Cost.** The scenarios no longer notice one of those four answers if it is given without cause and a repeat succeeds.
+
+**A second reader** found them less strict by that cost, which includes a first commit that always says `OUTCOME_UNKNOWN` and is then replayed. Every other answer, and every refusal that lasts, still fails, and the tests with scripted leaders repeat nothing.
+Repeating only after a stall of the test's own process would not do, since a disk can stall the nodes alone.
+One waiver was too wide: any earlier revoke of the scenario could excuse the reused ids. Now only those revokes themselves can.

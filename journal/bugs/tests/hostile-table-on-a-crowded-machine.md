@@ -21,3 +21,6 @@ The agent that ignores a question has a control of its own, whose answer also cr
 Going by order alone would miss a holder that waits for its agent for a few seconds.
 
 **Tests.** `TestTheJudgeTellsAnAgentsDelayFromAStall` and `TestTheJudgeFindsPlantedFaults`. Two delays were also planted by hand, and each was found after six plays: a gateway that declines a question one second late, and a Go holder that waits two seconds for its agent to read.
+
+**A second reader** found it as strict for a delay that is there in every play, and for every other rule. The new control is right, since the transfer is not the agent's doing.
+It is less strict for a delay that comes only at times: one that shows in half of the plays now fails a cell once in 64 runs, and did so once in two. Times alone cannot tell that from a stall, so it was left.

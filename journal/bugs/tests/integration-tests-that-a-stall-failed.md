@@ -14,3 +14,6 @@ Status: fixed.
 **Cost.** The gateway's test takes 9 s longer. A holder whose heartbeats are late only at times has four chances.
 
 **What a longer stall still fails.** Temporal's heartbeat timeout is 5 s, and so is the timeout in the hostile table's row of timeouts. That table waits 20 s for a revoke, and a test of a fleet has five minutes in all.
+
+**A second reader** found the gateway's, PostgreSQL's and Temporal's tests as strict. Each asserts what it did, and the gateway's server is held by a file and not by the timeout.
+"slow but alive" is as strict about acting twice, and for a holder that sends no heartbeats. It is less strict by the cost above, which was left, since the test cannot see whether the holder's process or a node has stalled.

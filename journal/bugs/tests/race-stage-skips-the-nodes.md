@@ -15,3 +15,7 @@ Three failures are explained only by a guess:
 - In `TestEachReleaseIsTakenOver`, a list of audit events was empty. The next list named an unreachable group, and the test prints only an answer's first difference.
 
 **Open.** In CI, the other packages' nodes, the integration tests, and the adapters in the independent check still run without the detector.
+
+**A second reader** compared CI with that of 0.6.0, and found all eight stages still required, with every package under the detector. A race still ends its node with the new `GORACE`. The detector no longer waits a second at an exit, so it misses a race that would come only then.
+The independent check's new clusters, with edges and with repair, do not run in CI. One case that CI ran as open, temporal-child-waits-after-resume, is now fixed and run by hand, and the scenario `long suspension` covers it.
+The cases build the Temporal package with `--noCheck`, which drops nothing, since `TestTypeScript` checks the same projects' types.

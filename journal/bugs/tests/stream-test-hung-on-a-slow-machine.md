@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** Those tests no longer use TCP. The tests on real processes and the benchmarks still do.
 
 **The same mistake elsewhere.** `TestTheEndOfObserveModeBreaksOffAnUpload` waited without a bound for an upload that a proxy with a lapsed lease may refuse. This was found by reading. The test now sends the upload again after a refusal, and bounds both of its waits.
+
+**A second reader** found the scripted tests as strict. So is the upload's test in what it asserts, though it now passes over a first refusal of any kind, where it used to hang.

@@ -11,3 +11,5 @@ At a URL the test is as it was. For a process, each report now has a root of its
 **A replacement.** `TestAWipedNodeFindsAClusterWhoseOtherNodesAreAllNew` ran `node replace` just after `status` was healthy, and an election came between the two. The command rightly refused, and said to try again. The test now does so for that refusal alone.
 
 **The stalls.** Each test wrote its own copy of the program, of about 70 MB, to the disk that its nodes sync. Tests that run at one time now share one file through hard links. The linter and the models also wait until the tests and the cases are over, and run beside the integration tests and the independent check. Neither gain has been measured by itself.
+
+**A further reader** found the live root's step sound. A gateway that settles at the report stops polling, which fails the step, and one that ends the process gets no result. It tries only the first of the three reports.
