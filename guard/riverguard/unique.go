@@ -142,7 +142,7 @@ func (u uniqueJob) lockIfHeld(ctx context.Context, rows table, probe *riverdrive
 	return false, errors.Join(err, savepoint.Rollback(context.WithoutCancel(ctx)))
 }
 
-// holds reports whether a job's carrier or a waiting heir has been rebound to u's root, and has not ended there.
+// holds reports whether a job's carrier or a waiting heir was born under u's root or rebound to it, and has not ended.
 func (u uniqueJob) holds(ctx context.Context, job *rivertype.JobRow) (bool, error) {
 	own, _, err := readMetadata(job)
 	if err != nil || own.Sealed == "" {
@@ -156,7 +156,7 @@ func (u uniqueJob) holds(ctx context.Context, job *rivertype.JobRow) (bool, erro
 			return false, inWorker(ctx, err)
 		case found == nil:
 			return false, nil // The cluster would not say more about the others.
-		case !found.GetEnded() && slices.Contains(reboundTo(found), u.root):
+		case !found.GetEnded() && (c.root() == u.root || slices.Contains(reboundTo(found), u.root)):
 			return true, nil
 		}
 	}
