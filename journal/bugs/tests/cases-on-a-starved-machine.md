@@ -22,3 +22,9 @@ No two scripts can claim one block of ports, but dev-never-starts-on-its-backup 
 **What still goes by time.** A call whose answer a script judges keeps its limit, as do the waits that the scripts set themselves.
 
 **Tests.** The three cases, each of which still shows its bug on 0.6.0.
+
+**A second reader** ran six of the changed scripts on 0.6.0, and each showed its bug: those three, shard-forgets-revoke-during-move, leaving-voter-is-not-awaited and late-resume-ends-newer-suspension. The handover's had 14 handovers and 32 elections, against none at the authority.
+They are as strict about their own bugs. Two things that the scripts noticed by the way are lost, and were left because they go by speed or by the lag of a replica:
+
+- three-decays-stop-group no longer starts a group whose stores have all decayed.
+- A start, a set-up call or a proxy's stale view that takes up to three minutes fails no script. No script of the proxy's rigs has a stale view as its verdict.
