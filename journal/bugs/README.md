@@ -632,6 +632,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [A unique River job that passes to a live duplicate completes without its follow-up](postgres-and-river/heir-loses-stopped-follow-up.md) | open |
 | [A unique job never passes to a duplicate beyond its 200th heir](postgres-and-river/late-duplicate-leaves-no-heir.md) | open |
 | [An outage still loses the later follow-ups of a job that has acted](postgres-and-river/outage-times-out-follow-ups.md) | open |
 | [Behind PgBouncer, a stopped process holds up a revoke](postgres-and-river/pgbouncer-stopped-holder-holds-revoke.md) | open |
@@ -650,12 +651,14 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [An insert that was repeated across the upgrade acted twice](postgres-and-river/insert-repeated-across-upgrade-acts-twice.md) | fixed |
 | [A job that failed at an old worker was cancelled by a new one](postgres-and-river/job-retried-by-other-release-is-cancelled.md) | fixed |
 | [A stop in a unique job's last attempt loses the live duplicate](postgres-and-river/last-attempts-stop-loses-heir.md) | fixed |
+| [One parent's stopped duplicates use up all of a unique job's heirs](postgres-and-river/one-parent-fills-jobs-heirs.md) | fixed |
 | [A process that died while PostgreSQL hung left a permit for a person](postgres-and-river/pg-hang-and-restart-needs-person.md) | fixed |
 | [Work that commits in plain pgx never committed under pgguard](postgres-and-river/pg-ordinary-work-never-commits.md) | fixed |
 | [The mark failed effects behind a busy PgBouncer](postgres-and-river/pgbouncer-queue-fails-marked-effects.md) | fixed |
 | [A rebound agent's unique job was lost with its former root](postgres-and-river/rebound-agents-unique-job-is-lost.md) | fixed |
 | [A unique job runs twice in the root that its duplicate was rebound to](postgres-and-river/rebound-heir-runs-unique-job-twice.md) | fixed |
 | [A refused follow-up let a revoke be acknowledged while a call was under way](postgres-and-river/refused-insert-acknowledges-call-under-way.md) | fixed |
+| [A unique job with a retired token swallows its parent's next insert](postgres-and-river/retired-key-swallows-parents-insert.md) | fixed |
 | [A retry at a worker of another release sent another upstream key](postgres-and-river/retry-at-other-release-changes-upstream-key.md) | fixed |
 | [A River job completed without the rest of its worker](postgres-and-river/river-job-completes-without-its-rest.md) | fixed |
 | [A failed River job with `--no-effects` was marked completed](postgres-and-river/river-no-effects-failure-completes.md) | fixed |
@@ -671,6 +674,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A resolver of another role did not cancel a slow COMMIT](postgres-and-river/signalling-resolver-leaves-slow-commit.md) | fixed |
 | [pgguard hung on a connection that fell silent at COMMIT](postgres-and-river/silent-connection-hangs-commit.md) | fixed |
 | [pgguard rolled back every COMMIT that took over 10 s](postgres-and-river/slow-commit-never-commits.md) | fixed |
+| [A rebound unique job runs twice once its first carrier is stopped](postgres-and-river/stop-after-rebind-runs-unique-job-twice.md) | fixed |
 | [A parent's stopped duplicate of a unique job swallows its next insert](postgres-and-river/stopped-heir-swallows-parents-insert.md) | fixed |
 | [A unique job spends a second on each stopped duplicate](postgres-and-river/stopped-heirs-delay-unique-job.md) | fixed |
 | [A suspension made a job with one attempt act twice](postgres-and-river/suspension-repeats-jobs-effect.md) | fixed |
@@ -1031,12 +1035,14 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 |---|---|
 | [A child that started without a carrier fails although it was rebound](temporal/child-of-full-root-is-lost-despite-rebind.md) | open |
 | [An activity that a worker of 0.5.0 began does not move with its workflow](temporal/old-workers-activity-stays-behind.md) | open |
+| [A workflow that completes during an outage of the authority never starts its detached child](temporal/outage-loses-detached-child.md) | open |
 | [A revoked parent's timeout ends its rebound child](temporal/parents-timeout-ends-rebound-child.md) | open |
 | [A workflow loses a signal as it continues as new, if a suspension has held back its detached child](temporal/detached-childs-start-loses-signal.md) | fixed in part |
 | [A child's start waited up to 512 s after a resume](temporal/temporal-child-waits-after-resume.md) | fixed in part |
 | [An activity waits for a service that it never calls](temporal/activity-waits-for-unrelated-service.md) | fixed |
 | [A TypeScript activity that blocks its event loop runs again for ever, whatever its retry policy](temporal/blocking-activity-ignores-its-attempts.md) | fixed |
 | [A revoked workflow's cleanup cancelled its rebound child by id](temporal/cleanup-cancels-rebound-child.md) | fixed |
+| [A workflow drops an accepted request to cancel, and acts after the resume, if a suspension has held back its detached child](temporal/closing-run-loses-cancel.md) | fixed |
 | [Mended code cannot replay a revoked Go parent that has panicked](temporal/mended-panic-cannot-replay.md) | fixed |
 | [A waiting workflow could not be replayed after an old worker's task](temporal/old-worker-breaks-waiting-workflows-replay.md) | fixed |
 | [A panic under FailWorkflow ended a rebound child](temporal/panic-ends-rebound-child.md) | fixed |
@@ -1088,6 +1094,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The tests of an edge's backlog raced with the client's watcher](tests/backlog-tests-raced-with-the-watcher.md) | fixed |
 | [Three fixed cases failed on a starved machine](tests/cases-on-a-starved-machine.md) | fixed |
 | [The independent check called a restore's abandoned permits violations](tests/checker-blames-abandoned-rows.md) | fixed |
+| [The independent check excused too much of a partial stop](tests/checker-excused-partial-stops.md) | fixed |
 | [The drill reported its own lateness as a broken promise](tests/drill-blames-late-retries.md) | fixed |
 | [The front's tests on real processes took a stall for a failure](tests/fronts-scenarios-took-a-stall-for-a-failure.md) | fixed |
 | [The hostile table failed on a crowded machine](tests/hostile-table-on-a-crowded-machine.md) | fixed |
