@@ -155,7 +155,7 @@ func (k *Keeper) Current() *Secrets {
 	k.tellIfDue()
 	k.await(k.catchingUp)
 	k.await(k.noteIfDue())
-	k.await(k.renew())
+	k.renew()
 	k.remember()
 	k.usedAt = time.Now()
 	if k.isEndpoint {

@@ -96,7 +96,7 @@ func TestATokenIsRenewedBeforeItExpires(t *testing.T) {
 	passHalfLife := func() {
 		k.mu.Lock()
 		k.grant.renewAt, k.grant.tried = time.Time{}, time.Time{}
-		waits, fetched := k.renew() != nil, k.grant.fetching
+		waits, fetched := k.renewGrant(k.grant, k.current) != nil, k.grant.fetching
 		k.mu.Unlock()
 		if <-fetched; waits {
 			t.Error("a request waits although its token is good")
@@ -188,7 +188,7 @@ func TestProvoked401sPushNoValidTokenOutOfTheMask(t *testing.T) {
 		k.mu.Lock()
 		k.current.rejected.Store(true)
 		k.grant.tried = time.Time{}
-		k.renew()
+		k.renewGrant(k.grant, k.current)
 		fetching := k.grant.fetching
 		k.mu.Unlock()
 		if fetching != nil {

@@ -28,7 +28,10 @@ func (k *Keeper) Lend(s *Secrets) (*Secrets, error) {
 		return nil, cmp.Or[error](r.standing.problem(), errUnrecorded)
 	}
 	g := k.grantFor(s.file)
-	k.await(k.renewGrant(g, s))
+	if done := k.renewGrant(g, s); done != nil {
+		k.await(done)
+		k.await(g.telling)
+	}
 	if s.keeper == k && s.token == g.token {
 		return s, nil
 	}

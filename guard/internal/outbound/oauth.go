@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +26,7 @@ const (
 	// renewalPatience is how long requests wait for a token to replace one that got a 401. Any agent may be
 	// able to provoke that, and the token may still be good for the others.
 	renewalPatience = 250 * time.Millisecond
-	// tellingPatience is how long a request that has met the 401 itself waits on, once the endpoint has answered,
-	// while the other proxies hear of the token.
+	// tellingPatience is the longest wait for a token that has come, while the other proxies hear of it.
 	tellingPatience = tellTimeout + 2*newsWait + renewalPatience
 	// assumedLife is for a token that comes with no expiry.
 	assumedLife = time.Hour
@@ -54,8 +52,10 @@ type grant struct {
 	expiries []time.Time
 	// fetching is closed when the try that is under way ends. It is nil if there is none.
 	fetching chan struct{}
-	// brief is closed then too, or after renewalPatience. So is telling, unless the endpoint has answered by then.
-	brief, telling <-chan struct{}
+	// brief is closed then too, or after renewalPatience.
+	brief <-chan struct{}
+	// telling is open while a different token has come and only waits for its first use, for tellingPatience at most.
+	telling <-chan struct{}
 	// untold is a token of which no peer has heard. The next try takes it, or unused ones would pile up.
 	untold *oauth2.Token
 }
@@ -63,7 +63,7 @@ type grant struct {
 // rejection is set when an upstream answers a token with 401.
 type rejection struct {
 	atomic.Bool
-	// unproved is set first if that answer's end could not be proved. Each such answer leaves a permit open.
+	// unproved is set first if that answer had neither a length nor chunks. Such a body leaves its permit open.
 	unproved atomic.Bool
 }
 
@@ -85,15 +85,16 @@ func (k *Keeper) grantFor(f file) *grant {
 	return g
 }
 
-// renew is renewGrant for the present file.
+// renew is renewGrant for the present file, and gives up the lock while it waits.
 // A token that got a 401 may still be good, so a request waits only briefly for the next. See IsBeingReplaced.
-// It waits until the next may be used if another 401 would leave its permit open, since it could not be sent again.
-func (k *Keeper) renew() <-chan struct{} {
-	done := k.renewGrant(k.grant, k.current)
-	if done != nil && k.grant.token != "" && !k.grant.rejected.unproved.Load() {
-		return k.grant.brief
+// It waits on for one that has come if another 401 would leave its permit open, since it could not be sent again.
+func (k *Keeper) renew() {
+	g := k.grant
+	if done := k.renewGrant(g, k.current); done != nil {
+		if k.await(done); g.token != "" && g.rejected.unproved.Load() {
+			k.await(g.telling)
+		}
 	}
-	return done
 }
 
 // IsBeingReplaced reports that the token has got a 401, and that the next is in use or about to be. If a request is
@@ -105,11 +106,15 @@ func (s *Secrets) IsBeingReplaced() bool {
 	s.keeper.mu.Lock()
 	defer s.keeper.mu.Unlock()
 	g := s.keeper.grant
+	return isOpen(g.brief) || isOpen(g.telling) || g.token != "" && g.token != s.token
+}
+
+func isOpen(done <-chan struct{}) bool {
 	select {
-	case <-g.telling:
-		return g.token != "" && g.token != s.token
+	case <-done:
+		return false
 	default:
-		return g.telling != nil
+		return done != nil
 	}
 }
 
@@ -117,6 +122,7 @@ func (s *Secrets) IsBeingReplaced() bool {
 func (k *Keeper) AwaitReplacement() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.await(k.grant.brief)
 	k.await(k.grant.telling)
 }
 
@@ -136,33 +142,28 @@ func (k *Keeper) renewGrant(g *grant, s *Secrets) <-chan struct{} {
 	usable := g.token != "" && (!g.rejected.Load() || !hasRoom)
 	if g.fetching == nil && (!usable || now.After(g.renewAt)) && now.Sub(g.tried) >= fetchEvery {
 		brief, end := context.WithTimeout(context.Background(), renewalPatience)
-		telling, untold := make(chan struct{}), g.untold
-		g.fetching, g.brief, g.telling = make(chan struct{}), brief.Done(), telling
+		untold := g.untold
+		g.fetching, g.brief = make(chan struct{}), brief.Done()
 		go func() {
 			defer end()
-			k.fetch(g, s, telling, untold)
+			k.fetch(g, s, untold)
 		}()
 	}
 	switch {
 	case usable || g.fetching == nil:
 		return nil
 	case g.token != "":
-		return g.telling
+		return g.brief
 	}
 	return g.fetching
 }
 
-func (k *Keeper) fetch(g *grant, s *Secrets, telling chan struct{}, token *oauth2.Token) {
-	release := sync.OnceFunc(func() { close(telling) })
-	defer release()
-	patience := time.AfterFunc(renewalPatience, release)
-	defer patience.Stop()
+func (k *Keeper) fetch(g *grant, s *Secrets, token *oauth2.Token) {
 	began := time.Now()
 	var err error
 	if !token.Valid() {
 		token, err = s.fetchToken()
 	}
-	patience.Reset(tellingPatience)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	defer func() {
@@ -172,6 +173,11 @@ func (k *Keeper) fetch(g *grant, s *Secrets, telling chan struct{}, token *oauth
 	if g.tried = time.Now(); err != nil {
 		k.log.Error("the OAuth token endpoint gave no token; check the credential file", "err", err)
 		return
+	}
+	if token.AccessToken != g.token {
+		telling, end := context.WithTimeout(context.Background(), tellingPatience)
+		defer end()
+		g.telling = telling.Done()
 	}
 	life := assumedLife
 	if !token.Expiry.IsZero() {

@@ -208,7 +208,8 @@ func (u *Upstream) RoundTripIf(request *http.Request, check func() error) (*http
 	b.ended.Store(b.content == http.NoBody)
 	response.Body = b
 	if response.StatusCode == http.StatusUnauthorized && u.secrets.rejected != nil {
-		if !EndIsProved(response, request.Method) {
+		// An answer to HEAD has no body, but its headers may be all that shows how another 401 would end.
+		if !EndIsProved(response, http.MethodGet) {
 			u.secrets.rejected.unproved.Store(true)
 		}
 		u.secrets.rejected.Store(true)

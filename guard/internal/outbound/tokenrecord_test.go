@@ -18,7 +18,7 @@ import (
 // issue gives a keeper a token as its endpoint would.
 func issue(k *Keeper, token string, life time.Duration) {
 	k.grant.fetching = make(chan struct{})
-	k.fetch(k.grant, k.current, make(chan struct{}), &oauth2.Token{AccessToken: token, Expiry: time.Now().Add(life)})
+	k.fetch(k.grant, k.current, &oauth2.Token{AccessToken: token, Expiry: time.Now().Add(life)})
 }
 
 // lateRecord is a control group that takes that long to record a token, and so keeps it past its expiry.
