@@ -61,6 +61,9 @@ type keeper struct {
 	// sent has the shard of each cut that is on its way, by the cut's id.
 	sent    map[uint64]topology.GroupID
 	retryAt replica.Instant
+	// made has the roots that this leader has cut. Their callers go on repeating until the wait has ended, so to keep
+	// those roots again would prolong it for good. They count towards maxKeptRoots.
+	made map[ident.Root]bool
 	// waitEnds is zero until this leader prolongs the wait.
 	waitEnds replica.Instant
 }
@@ -111,13 +114,15 @@ func (r *role) keepKeyRevoke(change *pb.ChangeControl, reply replica.Answer[*pb.
 }
 
 func (r *role) keepCut(request *pb.KeepCut, reply replica.Answer[*pb.Empty]) {
-	fresh, total, revoked := map[ident.Root]bool{}, 0, false
+	fresh, total, revoked := map[ident.Root]bool{}, len(r.keeper.made), false
 	for _, key := range request.Roots {
 		if len(key) == 0 || ident.RootLen(key) != len(key) {
 			reply(nil, reason.Invalid.Errorf("a cut to keep has a malformed root"))
 			return
 		}
-		fresh[ident.Root(key)] = true
+		if !r.keeper.made[ident.Root(key)] {
+			fresh[ident.Root(key)] = true
+		}
 	}
 	for _, cut := range r.keeper.proposed.GetCuts() {
 		total, revoked = total+len(cut.Roots), revoked || cut.Key == request.Actor
@@ -172,6 +177,9 @@ func (r *role) revokeKeptKeys() {
 
 func (r *role) makeKeptCuts(now replica.Instant) (wake replica.Instant) {
 	k := &r.keeper
+	if r.leader.Suspect() {
+		clear(k.made)
+	}
 	if len(k.proposed.GetCuts()) == 0 || r.leader.Suspect() {
 		k.waitEnds = 0
 		return replica.Never
@@ -209,6 +217,11 @@ func (r *role) sendKeptCut(shard topology.GroupID, cut *pb.KeptCut) {
 	options := replica.CallOptions{Timeout: keptCutTimeout, Urgent: true}
 	replica.Call(r.leader, shard, request, options, func(_ *pb.Revocations, err error) {
 		delete(r.keeper.sent, cut.Id)
+		if err == nil {
+			for _, root := range cut.Roots {
+				r.keeper.made[ident.Root(root)] = true
+			}
+		}
 		if why := reason.Of(err); why.Temporary() || why.Uncertain() {
 			r.keeper.retryAt = r.leader.Now() + keptCutPause
 		} else {

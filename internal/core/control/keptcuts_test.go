@@ -158,3 +158,23 @@ func TestAShardThatAnswersProlongsTheWaitUntilItsLastCut(t *testing.T) {
 		t.Error("the wait outlasts the cuts")
 	}
 }
+
+func TestARepeatOfACutThatIsMadeDoesNotProlongTheWait(t *testing.T) {
+	g := newWaitingGroup(t)
+	if why := g.keep("pager", "run"); why != "" {
+		t.Fatal(why)
+	}
+	g.suspect = false
+	g.pass(0)
+	g.shardDown = true
+	if why := g.keep("pager", "run"); why != "" || g.prolongsWait() {
+		t.Fatalf("the repeat got %q, and the group keeps %v", why, g.machine.kept())
+	}
+	if why := g.keep("pager", "other"); why != "" || !g.prolongsWait() {
+		t.Fatalf("another root's revoke got %q, and the group keeps %v", why, g.machine.kept())
+	}
+	g.shardDown = false
+	if g.pass(time.Second); !slices.Equal(g.cut, []string{"run", "other"}) || g.prolongsWait() {
+		t.Errorf("it has cut %q, and still keeps %v", g.cut, g.machine.kept())
+	}
+}

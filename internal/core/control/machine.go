@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 
+	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/audit"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
@@ -93,6 +94,6 @@ func (m *machine) Checkpoint() store.Checkpoint {
 func (m *machine) Lead(leader replica.Leader) replica.Role {
 	return &role{
 		machine: m, leader: leader, proposed: m.state(), proposedIDs: map[string]bool{}, edges: map[string]edgePoll{},
-		keeper: keeper{proposed: m.kept(), sent: map[uint64]topology.GroupID{}},
+		keeper: keeper{proposed: m.kept(), sent: map[uint64]topology.GroupID{}, made: map[ident.Root]bool{}},
 	}
 }
