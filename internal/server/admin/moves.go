@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/core/repair"
@@ -45,8 +46,10 @@ func (s *Server) move(
 			return errUnannounced
 		case request != nil:
 			return errFitful(to)
+		case len(obstacles) > 0:
+			return errUnsavedMaps(slices.Compact(slices.Sorted(slices.Values(obstacles))))
 		}
-		return notYet(slices.Compact(slices.Sorted(slices.Values(obstacles))))
+		return nil
 	}
 	reply, err := s.changeMap(ctx, change, check)
 	if !errors.Is(err, errUnannounced) {
@@ -63,6 +66,12 @@ func (s *Server) move(
 		_ = s.askRepair(ctx, repair.Withdraw(before, announcement))
 	}
 	return reply, err
+}
+
+// errUnsavedMaps names the way out, since waiting does not help a node whose disk is full or slow.
+func errUnsavedMaps(obstacles []string) error {
+	return reason.Unavailable.Errorf("%s; try again; if a full or slow disk makes this last, stop that disk's node "+
+		"for good, and use `rootfence node replace --dead` on it", strings.Join(obstacles, "; "))
 }
 
 func (c *cluster) unsavedMaps(g *apiv1.GroupHealth) (obstacles []string) {
