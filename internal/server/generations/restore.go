@@ -417,10 +417,30 @@ func Finish(ctx context.Context, plan *config.Plan, source *Source) error {
 		return fmt.Errorf("an interrupted restore began this directory, from another restore point or with other "+
 			"flags; repeat its command, or choose %s", anew)
 	}
+	if err := source.checkCopy(ctx, from); err != nil {
+		return err
+	}
 	if err := source.checkTakeover(ctx); err != nil {
 		return err
 	}
 	return claimFor(ctx, plan, plan.Description.Archive, source, from)
+}
+
+// checkCopy refuses a new archive that has been emptied since the interrupted restore copied the source there.
+func (s *Source) checkCopy(ctx context.Context, from *Origin) error {
+	if s.CopiedTo == "" {
+		return nil
+	}
+	to, err := objectstore.Open(ctx, s.CopiedTo)
+	if err != nil {
+		return err
+	}
+	copied, err := to.List(archive.GenerationFolder(from.Generation))
+	if err == nil && len(copied) == 0 {
+		err = fmt.Errorf("an interrupted restore copied the archive to %s, and the copy is gone; put it back, or "+
+			"choose an empty directory and an empty place for the new archive", s.CopiedTo)
+	}
+	return err
 }
 
 func (s *Source) checkTakeover(ctx context.Context) error {
