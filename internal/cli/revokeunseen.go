@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -58,12 +59,35 @@ func (r *revokeCommand) revokeUnseen(command *cobra.Command, c *client.Client, i
 	const next = "run the command again once the wait has ended, for the acknowledgement and the certificates"
 	_, err := incident.Patiently(ctx, c.Revoke, request)
 	switch why := reason.Of(err); {
-	case err == nil || why == reason.Pending || why == reason.Forced:
+	case wasTaken(err):
 		return fmt.Errorf("the revoke was taken while the cluster waited for the archive; %s", next)
 	case why.Uncertain():
 		return fmt.Errorf("%w\n%s", err, next)
+	case why.Temporary() && len(ids) > 1 && r.sendOneByOne(ctx, c, ids):
+		return fmt.Errorf("%w\nsome of the roots may be revoked, and others may still be live; %s", err, next)
 	case plan != nil:
 		_ = plan.Refused() // A record that stays only makes the directory ask for this revoke again.
 	}
 	return nil
+}
+
+func wasTaken(err error) bool {
+	why := reason.Of(err)
+	return err == nil || why == reason.Pending || why == reason.Forced
+}
+
+// sendOneByOne follows a call that one shard may have failed for all. It reports whether any root may be revoked.
+func (r *revokeCommand) sendOneByOne(ctx context.Context, c *client.Client, ids []string) bool {
+	ctx, cancel := context.WithTimeout(ctx, max(r.wait, incident.CallTimeout))
+	defer cancel()
+	var refs []incident.Ref
+	for _, id := range ids {
+		refs = append(refs, incident.Ref{Root: id, Epoch: *r.selection.epoch})
+	}
+	for _, err := range incident.SendEach(ctx, c, refs, r.reason) {
+		if wasTaken(err) || reason.Of(err).Uncertain() {
+			return true
+		}
+	}
+	return false
 }

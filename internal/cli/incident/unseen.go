@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -64,7 +66,7 @@ func NewUnseenPlan(c *client.Client, request Request, root string) (_ *Plan, req
 
 // SendToSilent sends the revoke of each root that was given as an argument with its epoch, and whose shard has not
 // described it. A shard that waits for the archive describes nothing, but takes such a revoke.
-// It works in the background, and no answer counts, since Extend reads the states once the shard gives them.
+// It goes on in the background until the shard answers. No answer counts, since Extend reads the states.
 // End stops it, but not before it has had firstPatience.
 func (p *Plan) SendToSilent(ctx context.Context, c *client.Client) (end func()) {
 	refs := p.request.List.silentArguments()
@@ -72,18 +74,50 @@ func (p *Plan) SendToSilent(ctx context.Context, c *client.Client) (end func()) 
 	earliest, done := time.Now().Add(firstPatience), make(chan struct{})
 	go func() {
 		defer close(done)
-		// Each has a call of its own, or a misspelt root would keep the others from being cut.
-		_ = each(ctx, len(refs), func(ctx context.Context, i int) error {
-			root := Epochs{{Root: refs[i].Root, Epoch: refs[i].Epoch}}
-			_, _ = Patiently(ctx, c.Revoke, revokeRequest(root, p.request.Reason, 0))
-			return nil
-		})
+		for round := 1; ; round++ {
+			answers := SendEach(ctx, c, refs, p.request.Reason)
+			refs = slices.DeleteFunc(refs, func(ref Ref) bool { return !IsPassing(answers[ref]) })
+			if len(refs) == 0 || !backoff.Wait(ctx, round) {
+				return
+			}
+		}
 	}()
 	return func() {
 		defer cancel()
 		defer time.AfterFunc(time.Until(earliest), cancel).Stop()
 		<-done
 	}
+}
+
+// SendEach revokes each exact epoch in a call of its own, so that neither a misspelt root nor a shard that is down
+// keeps the others from being cut. It returns the error of each call that it made, which may be nil.
+func SendEach(ctx context.Context, c *client.Client, refs []Ref, why string) map[Ref]error {
+	s, err := newSearch(c, CallTimeout)
+	if err != nil {
+		return nil
+	}
+	byShard := map[string][]Ref{}
+	for _, ref := range refs {
+		shard := s.shardOf(ref.Root)
+		byShard[shard] = append(byShard[shard], ref)
+	}
+	var senders sync.WaitGroup
+	var mu sync.Mutex
+	answers := map[Ref]error{}
+	for _, refs := range byShard {
+		senders.Go(func() {
+			_ = each(ctx, len(refs), func(ctx context.Context, i int) error {
+				root := Epochs{{Root: refs[i].Root, Epoch: refs[i].Epoch}}
+				_, err := Patiently(ctx, c.Revoke, revokeRequest(root, why, 0))
+				mu.Lock()
+				defer mu.Unlock()
+				answers[refs[i]] = err
+				return nil
+			})
+		})
+	}
+	senders.Wait()
+	return answers
 }
 
 // silentArguments returns the ids that were given one by one with an epoch, and that Resolve could not ask about.
