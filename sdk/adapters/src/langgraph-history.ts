@@ -2,7 +2,7 @@
 import { isCommand, type StateSnapshot } from "@langchain/langgraph";
 
 /** LangGraph stores the writes of a Command under this id. */
-const noTask = "00000000-0000-0000-0000-000000000000";
+export const noTask = "00000000-0000-0000-0000-000000000000";
 
 export function positionOf(step: unknown, node: unknown, path: unknown): string {
   return JSON.stringify([step, node, ...[path].flat().filter((part) => typeof part !== "boolean")]);

@@ -2,6 +2,7 @@
 // A checkpointer may drop metadata, but must keep the versions that each node has seen. So a mark is a node that has
 // seen nothing, which LangGraph copies to every later checkpoint, also to an edit's.
 import type { BaseCheckpointSaver, Checkpoint, CheckpointMetadata } from "@langchain/langgraph";
+import { noTask } from "./langgraph-history.js";
 
 const prefix = "__rootfence_";
 const editorsKey = "rootfence_as_nodes";
@@ -27,14 +28,33 @@ export function marking(saver: BaseCheckpointSaver, marks: Marks): BaseCheckpoin
     }
     return plain.put(config, { ...checkpoint, versions_seen: seen }, ...rest);
   };
-  return withPut(plain, put);
+  const marker = replacing(plain, "put", put);
+  plainSavers.set(marker, plain);
+  return marker;
 }
 
 /** Returns a checkpointer that records in whose names an edit is made. That is true of one checkpoint alone. */
 export function editingAs(saver: BaseCheckpointSaver, nodes: string[]): BaseCheckpointSaver {
-  return withPut(saver, (config, checkpoint, metadata, ...rest) =>
+  const editor = replacing(saver, "put", (config, checkpoint, metadata, ...rest) =>
     saver.put(config, checkpoint, Object.assign({ [editorsKey]: nodes }, metadata), ...rest),
   );
+  plainSavers.set(editor, saver);
+  return editor;
+}
+
+/**
+ * Returns a checkpointer that hides an answer which was given without an id. LangGraph leaves that answer stored after
+ * a task has taken it. Subgraphs inherit this checkpointer.
+ */
+export function withoutPendingAnswer(saver: BaseCheckpointSaver): BaseCheckpointSaver {
+  const plain = plainSavers.get(saver) ?? saver;
+  return replacing(plain, "getTuple", async (...args) => {
+    const saved = await plain.getTuple(...args);
+    const pendingWrites = saved?.pendingWrites?.filter(
+      ([task, channel]) => task !== noTask || channel !== "__resume__",
+    );
+    return saved && pendingWrites ? { ...saved, pendingWrites } : saved;
+  });
 }
 
 export function isEditedAs(metadata: CheckpointMetadata | undefined, node: string): boolean {
@@ -42,15 +62,17 @@ export function isEditedAs(metadata: CheckpointMetadata | undefined, node: strin
   return Array.isArray(nodes) && nodes.includes(node);
 }
 
-function withPut(plain: BaseCheckpointSaver, put: BaseCheckpointSaver["put"]): BaseCheckpointSaver {
-  const marker = new Proxy(plain, {
+function replacing<Name extends "put" | "getTuple">(
+  plain: BaseCheckpointSaver,
+  replaced: Name,
+  method: BaseCheckpointSaver[Name],
+): BaseCheckpointSaver {
+  return new Proxy(plain, {
     get(_, name) {
-      const value = name === "put" ? put : Reflect.get(plain, name);
+      const value = name === replaced ? method : Reflect.get(plain, name);
       return typeof value === "function" && name !== "constructor" ? value.bind(plain) : value;
     },
   });
-  plainSavers.set(marker, plain);
-  return marker;
 }
 
 /** A subgraph inherits its parent's checkpointer, and must not get its mark. */

@@ -15,7 +15,7 @@ import { Pregel } from "@langchain/langgraph/pregel";
 import { ambient, current, maxHeldBack, RootfenceError, type Work } from "rootfence";
 import { Calls } from "./langgraph-calls.js";
 import { firstIds, hasUpdate, idsOf, idsToRepeat, isEdit, nextStep, positionOf } from "./langgraph-history.js";
-import { editingAs, isEditedAs, marking, markOf } from "./langgraph-marks.js";
+import { editingAs, isEditedAs, marking, markOf, withoutPendingAnswer } from "./langgraph-marks.js";
 import { maxGap, type Slot, Slots, snapshot } from "./langgraph-slots.js";
 import { Wrappers } from "./langgraph-wrappers.js";
 import { within } from "./within.js";
@@ -199,10 +199,16 @@ export class Graph {
 
     const holdsRun = isReadable && !parent;
     const mark = { graph: graph.#slot ? [owner, first] : ["top", 0] };
-    const saver = graph.isSaved && {
-      __pregel_checkpointer: marking(graph.#saver as BaseCheckpointSaver, mark),
-    };
+    const given = graph.#saver as BaseCheckpointSaver;
+    const saver = graph.isSaved && { __pregel_checkpointer: marking(given, mark) };
     const scratchpad = parent && { __pregel_scratchpad: { ...__pregel_scratchpad, subgraphCounter } };
+    // Its tasks have saved the answers that they took. If those came again, the next questions would get them.
+    const retry = isRetried && {
+      __pregel_resuming: true,
+      __pregel_resume_map: {},
+      __pregel_scratchpad: { ...__pregel_scratchpad, subgraphCounter, nullResume: undefined },
+      __pregel_checkpointer: marking(withoutPendingAnswer(given), mark),
+    };
     const parentRuns = new Map<string, string | undefined>();
     const attempts = BaseCallbackHandler.fromMethods({
       // Each attempt at a task is a run with the same parent. All that the task starts comes later, under other parents.
@@ -220,7 +226,7 @@ export class Graph {
         ...options.configurable,
         ...scratchpad,
         ...saver,
-        ...(isRetried && { __pregel_resuming: true }),
+        ...retry,
         [graphKey]: graph,
       },
       // A task's id comes from its checkpoint. If a crash lost that, the task would run again with other keys.

@@ -41,6 +41,7 @@ _Reads = Generator[_Read, Any, None]
 """It yields what it needs from the checkpointer, so that it serves both `stream` and `astream`."""
 MODEL_STEP = ("rootfence", "model")
 _GRAPH = "__rootfence_graph"
+_RESUME_MAP = "__pregel_resume_map"
 _RESUMING = "__pregel_resuming"
 _SAVER = "__pregel_checkpointer"
 _SCRATCHPAD = "__pregel_scratchpad"
@@ -206,6 +207,8 @@ class Graph:
         slot, is_retried = task.slots.take(self._owner, self._arrival, lowest, self._input)
         if is_retried:
             settings[_RESUMING] = True
+            # Its tasks have saved the answers that they took. If those came again, the next questions would get them.
+            settings[_RESUME_MAP] = {}
         self.slot = slot
         self.slots.append(slot)
         self._is_edited |= slot.first != slot.number

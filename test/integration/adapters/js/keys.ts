@@ -1,7 +1,15 @@
 // Uses in which two orders could get one key, one order two keys, or a carrier its finish too early.
 import assert from "node:assert/strict";
 import { setImmediate } from "node:timers/promises";
-import { MessagesAnnotation, START, StateGraph } from "@langchain/langgraph";
+import {
+  Command,
+  interrupt,
+  isInterrupted,
+  MemorySaver,
+  MessagesAnnotation,
+  START,
+  StateGraph,
+} from "@langchain/langgraph";
 import * as openai from "@openai/agents";
 import * as ai from "ai";
 import { MockLanguageModelV4 } from "ai/test";
@@ -74,6 +82,44 @@ async function approved(resumes: boolean) {
   if (resumes) await inRun(turn);
 }
 
+/** The person approves a draft, which is ordered once, and refuses to pay. The subgraph fails once on the way. */
+async function questions(byId: boolean, isNested: boolean, fails: string): Promise<string[]> {
+  const asked: string[] = [];
+  const failures = new Set([fails]);
+  const reach = (place: string) => {
+    if (asked.length > 0 && failures.delete(place)) throw new Error(place);
+  };
+  const ask = fencedNode(async () => {
+    reach("before");
+    assert.equal(interrupt("draft"), "yes");
+    await tea();
+    reach("between");
+    assert.equal(interrupt("pay"), "no");
+    return {};
+  });
+  const tip = fencedNode(async () => {
+    reach("later");
+    assert.equal(interrupt("tip"), "never");
+    return {};
+  });
+  const inner = new StateGraph(MessagesAnnotation).addSequence({ ask, tip }).addEdge(START, "ask").compile();
+  const middle = new StateGraph(MessagesAnnotation).addNode("inner", inner).addEdge(START, "inner").compile();
+  const graph = new StateGraph(MessagesAnnotation)
+    .addNode("shop", isNested ? middle : inner, { retryPolicy: { initialInterval: 10, jitter: false } })
+    .addEdge(START, "shop")
+    .compile({ checkpointer: new MemorySaver() });
+  const config = { configurable: { thread_id: `${byId} ${isNested} ${fails}` } };
+  const answers: Record<string, string> = { draft: "yes", pay: "no", tip: "never" };
+  let state: unknown = await graph.invoke({ messages: "shop" }, config);
+  while (isInterrupted<string>(state)) {
+    const [{ id = "", value = "" }] = state.__interrupt__;
+    asked.push(value);
+    state = await graph.invoke(new Command({ resume: byId ? { [id]: answers[value] } : answers[value] }), config);
+  }
+  assert.equal(failures.size, 0);
+  return asked;
+}
+
 const cases: Record<string, () => Promise<unknown>> = {
   "one-id-in-two-queues": () =>
     inRun(async () => {
@@ -127,6 +173,16 @@ const cases: Record<string, () => Promise<unknown>> = {
 
   "ai-approved": () => approved(false),
   "ai-approved-and-resumed": () => approved(true),
+
+  "retried-subgraph-asks": () =>
+    inRun(async () => {
+      for (const byId of [true, false])
+        for (const isNested of [true, false])
+          for (const fails of ["between", "later", "before"]) {
+            const again = fails === "before" ? ["draft"] : [];
+            assert.deepEqual(await questions(byId, isNested, fails), [...again, "draft", "pay", "tip"]);
+          }
+    }),
 
   async "graph-in-a-job"() {
     const ticket = (token: string) =>

@@ -1,5 +1,6 @@
 """Uses in which two orders could get one key, one order two keys, or a carrier its finish too early."""
 
+import itertools
 import os
 import sys
 import threading
@@ -119,6 +120,56 @@ def graph_in_a_job() -> None:
         token = current().job("graph").branch.token()
     with runs.work_of(token, "yield").entered():
         nodes.add_edge(START, "first").compile().invoke(MessagesState(messages=[]))
+
+
+def retried_subgraph_asks() -> None:
+    """The person approves a draft, which is ordered once, and refuses to pay. The subgraph fails once on the way."""
+    from langchain_core.runnables import RunnableConfig
+    from langgraph.checkpoint.memory import InMemorySaver
+    from langgraph.graph import START, MessagesState, StateGraph
+    from langgraph.types import Command, RetryPolicy, interrupt
+
+    from rootfence.langgraph import fenced_node
+
+    def questions(by_id: bool, is_nested: bool, fails: str) -> list[str]:
+        asked: list[str] = []
+        failures = {fails}
+
+        def reach(place: str) -> None:
+            if asked and place in failures:
+                failures.clear()
+                raise ConnectionError(place)
+
+        def ask(state: MessagesState) -> None:
+            reach("before")
+            assert interrupt("draft") == "yes"
+            order("tea")
+            reach("between")
+            assert interrupt("pay") == "no"
+
+        def tip(state: MessagesState) -> None:
+            reach("later")
+            assert interrupt("tip") == "never"
+
+        nodes = StateGraph(MessagesState).add_sequence([fenced_node(ask), fenced_node(tip)])
+        inner = nodes.add_edge(START, "ask").compile()
+        if is_nested:
+            inner = StateGraph(MessagesState).add_node("inner", inner).add_edge(START, "inner").compile()
+        outer = StateGraph(MessagesState).add_node("shop", inner, retry_policy=RetryPolicy(0.01, jitter=False))
+        graph = outer.add_edge(START, "shop").compile(InMemorySaver())
+        config: RunnableConfig = {"configurable": {"thread_id": f"{by_id} {is_nested} {fails}"}}
+        given: Any = MessagesState(messages=[])
+        while waiting := graph.invoke(given, config).get("__interrupt__"):
+            asked.append(waiting[0].value)
+            answer = {"draft": "yes", "pay": "no", "tip": "never"}[asked[-1]]
+            given = Command(resume={waiting[0].id: answer} if by_id else answer)
+        assert not failures
+        return asked
+
+    with run:
+        for by_id, is_nested, fails in itertools.product((True, False), (True, False), ("between", "later", "before")):
+            again = ["draft"] if by_id and fails == "before" else []
+            TestCase().assertEqual(questions(by_id, is_nested, fails), [*again, "draft", "pay", "tip"])
 
 
 globals()[sys.argv[1]]()
