@@ -19,3 +19,4 @@ Refusing every revoke once the group is cleared would have been simpler, but a r
 **Cost.** The leader holds up to 65,536 roots in memory for its term. Each repeat is still an entry of the control group while the wait lasts.
 
 **Test.** `TestARepeatOfACutThatIsMadeDoesNotProlongTheWait`, and [the case](../../../test/cases/disks/repeated-kept-revokes-prolong-the-wait.py), which is run by hand because of its load.
+The unit test fails without the fix. The case allows 20 s, and so shows the bug only at times: without the fix another root waited 13.7 s and 19.1 s, and with it 1.5 s, 4.6 s and 7.3 s. The second and the last two ran on two cores.
