@@ -102,6 +102,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A job that gives a thread two inputs cannot be retried](adapters/retried-job-of-two-turns-fails.md) | fixed |
 | [A retried job that streams a finished turn gets nothing, and sends an empty reply](adapters/retried-job-streams-nothing.md) | fixed |
 | [A retried node's subgraph returned the answer that the node had refused](adapters/retried-node-gets-subgraphs-old-answer.md) | fixed |
+| [A retried subgraph takes a person's answer to one question for the next, and pays without asking](adapters/retried-subgraph-answers-second-question.md) | fixed |
 | [A subgraph's retry repeated the writes of its finished nodes](adapters/retried-subgraph-doubles-write.md) | fixed |
 | [A retried subgraph repeats a write that has a key of its own](adapters/retried-subgraph-forgets-write-with-own-key.md) | fixed |
 | [A retried tool met its own sub-agent sealed](adapters/retried-tool-meets-sealed-sub-agent.md) | fixed |
@@ -177,6 +178,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The query of a job's URL from 0.3.0 reached the archive](archive/control-log-archives-old-job-query.md) | fixed |
 | [Decay goes unseen, and rows of version 1 are only partly checked](archive/decay-and-first-format.md) | fixed |
 | [One down partition kept a whole shard out of the restore points](archive/down-partition-stops-restore-points.md) | fixed |
+| [A shard that is down keeps `rootfence revoke` from cutting a root of one that waits for the archive](archive/down-shard-keeps-revoke-from-waiting-one.md) | fixed |
 | [`rootfence revoke ROOT` is not kept if its folder has an earlier revoke of that root](archive/earlier-revoke-keeps-command-from-being-kept.md) | fixed |
 | [A restore that met a full disk blocked every later one](archive/failed-claim-blocks-restore.md) | fixed |
 | [A forced stop was acknowledged once its birth root was archived](archive/forced-stop-turns-acknowledged.md) | fixed |
@@ -226,6 +228,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A rebind that was refused as `TOO_LARGE` happens later, and its carrier outlives the revoke](archive/refused-rebind-lands-later.md) | fixed |
 | [A rehearsed cluster claimed the archive of its silent original](archive/rehearsal-claims-silent-original.md) | fixed |
 | [A leaked key that was removed from the trust file was believed again](archive/removed-key-comes-back.md) | fixed |
+| [Callers that repeat their kept revokes keep the whole cluster waiting after the store is back](archive/repeated-kept-revokes-prolong-the-wait.md) | fixed |
+| [The repeat of a killed rehearsal says that it copied the archive, although the copy is gone](archive/repeated-rehearsal-claims-an-emptied-archive.md) | fixed |
 | [The repeat of a kept `rootfence revoke` cuts a newer epoch](archive/repeated-revoke-command-cuts-newer-epoch.md) | fixed |
 | [While the store fails, a repeated stop names a later root's revoke](archive/repeated-stop-names-later-roots-revoke.md) | fixed |
 | [A restart put the note of a move into a backup at the archive's old place](archive/restart-notes-backup-at-old-place.md) | fixed |
@@ -255,6 +259,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The retry of a redirected request got `KEY_REUSED` once its root was archived, or if its location was long](archive/retry-after-307-of-archived-root.md) | fixed |
 | [A node that missed a move of the archive wrote to the old place](archive/returning-node-writes-to-old-archive.md) | fixed |
 | [After a restore, a new carrier takes a lost carrier's id, and acts under a root whose revoke is acknowledged](archive/reused-carrier-id-acts-under-ended-root.md) | fixed |
+| [`rootfence revoke` sends nothing to a shard that comes back to wait for the archive](archive/revoke-command-skips-shard-that-returns-waiting.md) | fixed |
 | [`rootfence revoke` sends nothing to a waiting shard if another of its roots answers](archive/revoke-command-skips-waiting-shard.md) | fixed |
 | [Revoking a key on old disks hid the control group's rollback](archive/revoke-hides-control-rollback.md) | fixed |
 | [During an outage, `rootfence revoke TOKEN` calls the token invalid input](archive/revoke-of-token-calls-outage-invalid.md) | fixed |
@@ -491,6 +496,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [An interrupted `service add` cannot be finished once an edge has been added](operating/interrupted-service-add-loses-its-ports.md) | open |
 | [The console stopped the wrong agents, or said what was not so](operating/console-untruths.md) | fixed in part |
 | [A backup under test acknowledged the original's revoke](operating/copy-acknowledges-originals-revoke.md) | fixed in part |
 | [A node died, or froze, with the reader of its log](operating/log-reader-gone.md) | fixed in part |
@@ -840,6 +846,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [A node with a full disk cannot be replaced, and its groups go on refusing effects](replication/full-disk-cannot-be-replaced.md) | open |
 | [With one node gone and a second disk lost, no command brings the group back](replication/lost-node-and-lost-disk-have-no-way-out.md) | open |
 | [One member that is low on disk stops its groups' effects](replication/one-low-disk-stops-effects.md) | open |
 | [A node with a slow disk cannot be replaced while repair is off](replication/slow-disk-cannot-be-replaced.md) | open |
@@ -959,6 +966,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [Where only some of an API's 401s have a length, a renewal can leave other roots' permits open](secrets/mixed-401s-strand-later-calls.md) | open |
+| [While a node is paused, a 401 with no proved end holds all roots' calls for over three seconds](secrets/paused-peer-lengthens-wait-after-401.md) | open |
 | [A stalled proxy with a fixed key shows the cluster's first OAuth token](secrets/stalled-proxy-shows-first-oauth-token.md) | open |
 | [Reasons that an earlier release stored still showed their secrets](secrets/old-reasons-show-secrets.md) | fixed in part |
 | [A resolver's question and a gateway's handshake skipped the record of secrets](secrets/resolver-and-handshake-skip-the-record.md) | fixed in part |
@@ -982,6 +991,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Going back to an upstream lost its credential file and its jobs](secrets/going-back-loses-credential-file.md) | fixed |
 | [The proxy overwrote data that looked like an OAuth token](secrets/guessed-mask-corrupts-record.md) | fixed |
 | [A key that is a plain digest is refused as a secret, for good](secrets/hashed-key-is-taken-for-secret.md) | fixed |
+| [After a HEAD has met the 401, a 401 with no proved end leaves other roots' permits open](secrets/heads-401-strands-later-calls.md) | fixed |
 | [Another service's OAuth token shows if the API escapes it as JavaScript does](secrets/hex-escaped-siblings-token-shows.md) | fixed |
 | [The key of one service's edge was given another service's secrets](secrets/isolated-edge-key-gets-other-secrets.md) | fixed |
 | [The query of a job's URL reached the export and the archive](secrets/job-query-in-export.md) | fixed |
@@ -997,6 +1007,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [An edge of release 0.6.0 refused every agent once the nodes were upgraded](secrets/old-edge-refuses-after-version-rises.md) | fixed |
 | [The first upgraded MCP gateway stopped those of release 0.6.0](secrets/old-gateway-refuses-beside-new-one.md) | fixed |
 | [One agent's 401 holds every root's calls for over a second, where several services use OAuth](secrets/one-agents-401-holds-other-roots.md) | fixed |
+| [One 401 with no proved end makes every later 401 hold all roots' calls for over a second](secrets/one-unended-401-slows-later-renewals.md) | fixed |
 | [A stream that was opened in observe mode showed the service's first secret](secrets/open-stream-shows-first-secret.md) | fixed |
 | [An operator's key sent the upstream's credential to another host](secrets/operator-takes-credential.md) | fixed |
 | [An operator's key sent one service's credential to another service's host](secrets/operator-takes-other-services-credential.md) | fixed |
@@ -1018,6 +1029,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [An agent reads an exact copy of the token of a service that shares its OAuth client](secrets/shared-clients-longer-token-shows.md) | fixed |
 | [A tool's result that quotes another service's OAuth token leaves its call open, and holds the revoke](secrets/siblings-token-leaves-tool-call-open.md) | fixed |
 | [Another service's OAuth token, which release 0.6.0 masked, showed](secrets/siblings-token-shows-after-upgrade.md) | fixed |
+| [With a token endpoint that takes over 250 ms, a 401 is not sent again with the new token](secrets/slow-login-fails-writes-despite-new-token.md) | fixed |
+| [With a token endpoint that takes over 250 ms, a 401 with no proved end still leaves other roots' permits open](secrets/slow-login-sends-dead-token.md) | fixed |
 | [An upload that outlasted an OAuth token got 401 on every try](secrets/slow-upload-gets-expired-token.md) | fixed |
 | [An edge that had stalled showed a new secret](secrets/stalled-edge-shows-new-secret.md) | fixed |
 | [A request's own token reached the API in its body](secrets/token-in-body-reaches-api.md) | fixed |
