@@ -18,6 +18,7 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
+	"github.com/rootfence/rootfence/test/stall"
 )
 
 func TestObserveModePassesOnlyAllowedCalls(t *testing.T) {
@@ -81,6 +82,7 @@ func TestObserveModeKeepsWhatAnS3ClientHasSigned(t *testing.T) {
 
 func TestTheEndOfObserveModeBreaksOffAnUpload(t *testing.T) {
 	t.Parallel()
+	stalls := stall.Start(t)
 	began, ended := make(chan struct{}), make(chan error, 1)
 	r := newRig(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPut {
@@ -93,8 +95,7 @@ func TestTheEndOfObserveModeBreaksOffAnUpload(t *testing.T) {
 	request{line: "GET /"}.send(t, r.proxies[0], "")
 	upload := request{line: "PUT /files/1", body: strings.Repeat("x", 100_000) + "."}.text()
 	var conn net.Conn
-	// A proxy whose lease has lapsed refuses the upload for now.
-	localtest.Eventually(t, func() error {
+	send := func() error {
 		attempt, answered := must.Get(net.Dial("tcp", strings.TrimPrefix(r.proxies[0], "http://"))), make(chan error, 1)
 		t.Cleanup(func() { attempt.Close() })
 		conn = attempt
@@ -112,7 +113,15 @@ func TestTheEndOfObserveModeBreaksOffAnUpload(t *testing.T) {
 		case err := <-answered:
 			return err
 		}
-	})
+	}
+	// A proxy whose lease has lapsed in a stall refuses the upload for now.
+	first := time.Now()
+	if err := send(); err != nil {
+		if !stalls.Since(first) {
+			t.Fatalf("the machine did not stall, and yet: %v", err)
+		}
+		localtest.Eventually(t, send)
+	}
 	r.endObserving(t)
 	must.Get(io.WriteString(conn, "."))
 	select {

@@ -21,6 +21,7 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/stall"
 )
 
 const manifestLimit = 1200
@@ -38,7 +39,8 @@ type user struct {
 	asJSON  bool
 	// life ends with the test, or with its patience. ctx is life with the key.
 	life, ctx context.Context
-	// unsure is as in patient.
+	stalls    *stall.Meter
+	// unsure gets each method that was repeated after an attempt that may have taken effect.
 	unsure sync.Map
 
 	admin                 apiv1.ClusterClient
@@ -46,11 +48,12 @@ type user struct {
 	tickets, mail, custom apiv1.SinkClient
 }
 
-func newUser(t *testing.T, cluster *local.Cluster, asJSON bool) *user {
+func newUser(t *testing.T, cluster *local.Cluster, stalls *stall.Meter, asJSON bool) *user {
 	// A context's deadline would be sent with each call, and shorten its waits.
 	life, giveUp := context.WithCancel(t.Context())
 	time.AfterFunc(patience, giveUp)
 	u := &user{T: t, cluster: cluster, asJSON: asJSON, life: life, ctx: withKey(life, cluster.File.OperatorKey)}
+	u.stalls = stalls
 	authority := u.dial("")
 	u.admin, u.authority = apiv1.NewClusterClient(authority), apiv1.NewAuthorityClient(authority)
 	u.tickets, u.mail, u.custom = apiv1.NewSinkClient(u.dial("tickets")), apiv1.NewSinkClient(u.dial("mail")),
@@ -70,7 +73,7 @@ func (u *user) url(service string) string {
 }
 
 func (u *user) dial(service string) patient {
-	return patient{wire: dial(u, u.url(service), u.asJSON), unsure: &u.unsure}
+	return patient{wire: dial(u, u.url(service), u.asJSON), user: u}
 }
 
 // name returns a name that no other test on the cluster uses.
@@ -140,6 +143,7 @@ func (u *user) acceptances(root string) (all []*apiv1.Receipt, pages int) {
 
 func TestOnRealProcesses(t *testing.T) {
 	t.Parallel()
+	stalls := stall.Start(t)
 	cluster := localtest.Start(t, local.Spec{
 		Services: services, Shards: 2, Partitions: 2, ManifestLimit: manifestLimit,
 	})
@@ -167,14 +171,16 @@ func TestOnRealProcesses(t *testing.T) {
 	} {
 		for protocol, asJSON := range map[string]bool{"JSON": true, "gRPC": false} {
 			began := time.Now()
-			ok := t.Run(scenario.name+"/"+protocol, func(t *testing.T) { scenario.run(newUser(t, cluster, asJSON)) })
+			ok := t.Run(scenario.name+"/"+protocol, func(t *testing.T) {
+				scenario.run(newUser(t, cluster, stalls, asJSON))
+			})
 			if !ok && time.Since(began) > deadline {
 				t.Fatal("the other scenarios are left out, since each might wait as long")
 			}
 		}
 	}
-	t.Run("curl", func(t *testing.T) { asCurl(newUser(t, cluster, true)) })
-	t.Run("a stream of spawns", func(t *testing.T) { streamOfSpawns(newUser(t, cluster, false)) })
+	t.Run("curl", func(t *testing.T) { asCurl(newUser(t, cluster, stalls, true)) })
+	t.Run("a stream of spawns", func(t *testing.T) { streamOfSpawns(newUser(t, cluster, stalls, false)) })
 }
 
 // asCurl holds the spelling of the JSON, which generated types would hide.
@@ -185,7 +191,7 @@ func asCurl(u *user) {
 		var header http.Header
 		var text []byte
 		var err error
-		unsure = insist(u.ctx, func() reason.Reason {
+		unsure = u.insist(u.ctx, func() reason.Reason {
 			header, text, err = post(u.ctx, u.url(service)+"/rootfence.v1."+method, []byte(body))
 			return reason.Reason(header.Get(reason.Header))
 		})
@@ -222,10 +228,11 @@ func asCurl(u *user) {
 
 func TestANodeWithSeveralServicesNeverGuesses(t *testing.T) {
 	t.Parallel()
+	stalls := stall.Start(t)
 	cluster := localtest.Start(t, local.Spec{Services: services, Colocate: true})
 	for protocol, asJSON := range map[string]bool{"JSON": true, "gRPC": false} {
 		t.Run(protocol, func(t *testing.T) {
-			u := newUser(t, cluster, asJSON)
+			u := newUser(t, cluster, stalls, asJSON)
 			root := u.create("root", "a", "tickets", "mail", "custom")
 			both := &apiv1.CommitRequest{Token: u.child(root.Token, "both", "tickets", "mail").Token, Key: "k"}
 			got(u.tickets.Commit(u.ctx, both)).fails(t, reason.Invalid, rpc.ServiceHeader)
@@ -246,20 +253,20 @@ func TestANodeWithSeveralServicesNeverGuesses(t *testing.T) {
 	}
 }
 
-// Each authority node is paused in turn, so the leader of each shard is among them. During a pause the
-// caller never retries, unless the whole machine has stalled under its call.
+// Each authority node is paused in turn, so the leader of each shard is among them.
+// The caller never retries, unless the whole machine has stalled under its call.
 func TestCallsOutlastAPausedLeader(t *testing.T) {
 	t.Parallel()
+	stalls := stall.Start(t)
 	cluster := localtest.Start(t, local.Spec{Services: services, Colocate: true, Shards: 2})
-	u, nodes, stalls := newUser(t, cluster, true), cluster.File.Nodes, countStalls(t.Context())
+	u, nodes := newUser(t, cluster, stalls, true), cluster.File.Nodes
 	for i, paused := range nodes {
 		next := dial(t, nodes[(i+1)%len(nodes)].URL, true)
-		u.authority = apiv1.NewAuthorityClient(patient{wire: next, unsure: &u.unsure})
+		u.authority = apiv1.NewAuthorityClient(patient{wire: next, user: u})
 		var roots []*apiv1.RootGrant
 		for _, short := range numbered(paused.Name, 8) {
 			roots = append(roots, u.create(short, paused.Name, "tickets"))
 		}
-		u.authority = apiv1.NewAuthorityClient(patient{wire: next, unsure: &u.unsure, stalls: stalls})
 		got(0, cluster.Pause(paused.Name)).ok(t)
 		for _, root := range roots {
 			u.child(root.Token, "c", "tickets")

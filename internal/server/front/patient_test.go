@@ -3,8 +3,8 @@ package front_test
 import (
 	"context"
 	"errors"
-	"sync"
-	"sync/atomic"
+	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -12,9 +12,8 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/base/backoff"
-	"github.com/rootfence/rootfence/internal/base/pause"
-	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/stall"
 )
 
 // asksForRetry reports an answer that a healthy cluster may give to any call when its machine stalls.
@@ -22,13 +21,13 @@ func asksForRetry(r reason.Reason) bool {
 	return r == reason.StaleView || r == reason.Overloaded || r == reason.Unavailable || r == reason.OutcomeUnknown
 }
 
-// insist repeats a call while its answer asks for that, until the deadline.
+// insist repeats a call that a stall has met, while its answer asks for that and until the deadline.
 // It reports whether an attempt before the last may have taken effect.
-func insist(ctx context.Context, attempt func() reason.Reason) (unsure bool) {
-	for failures, end := 1, time.Now().Add(deadline); ; failures++ {
+func (u *user) insist(ctx context.Context, attempt func() reason.Reason) (unsure bool) {
+	for failures, began := 1, time.Now(); ; failures++ {
 		r := attempt()
 		again := asksForRetry(r) || unsure && r == reason.InProgress
-		if !again || time.Now().After(end) || !backoff.Wait(ctx, failures) {
+		if !again || !u.stalls.Since(began) || time.Since(began) > deadline || !backoff.Wait(ctx, failures) {
 			return unsure
 		}
 		unsure = unsure || r.Uncertain()
@@ -38,18 +37,14 @@ func insist(ctx context.Context, attempt func() reason.Reason) (unsure bool) {
 // patient is a wire that insists on each unary call.
 type patient struct {
 	wire
-	// unsure gets each method that was repeated after an attempt that may have taken effect.
-	unsure *sync.Map
-	// stalls, if set, must rise during an attempt for that attempt to be repeated.
-	stalls *atomic.Int64
+	user *user
 }
 
 func (p patient) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) (err error) {
-	unsure := insist(ctx, func() reason.Reason {
-		excused := p.excuse()
+	unsure := p.user.insist(ctx, func() reason.Reason {
 		proto.Reset(reply.(proto.Message))
 		err = p.wire.Invoke(ctx, method, request, reply)
-		if failure, ok := errors.AsType[*reason.Error](err); ok && excused() {
+		if failure, ok := errors.AsType[*reason.Error](err); ok {
 			if failure.Reason == reason.InProgress && method == apiv1.Authority_Rebind_FullMethodName {
 				return reason.OutcomeUnknown // A partition was slow to confirm its grant.
 			}
@@ -61,31 +56,9 @@ func (p patient) Invoke(ctx context.Context, method string, request, reply any, 
 		return "" // The answer stands, also if it is malformed.
 	})
 	if unsure {
-		p.unsure.Store(method, true)
+		p.user.unsure.Store(method, true)
 	}
 	return err
-}
-
-// excuse returns what reports whether an attempt that begins now may be repeated.
-func (p patient) excuse() func() bool {
-	if p.stalls == nil {
-		return func() bool { return true }
-	}
-	before := p.stalls.Load()
-	return func() bool { return p.stalls.Load() > before }
-}
-
-// countStalls counts the times that this process stands still for as long as a node lets a call wait.
-func countStalls(ctx context.Context) *atomic.Int64 {
-	stalls, last := new(atomic.Int64), time.Now()
-	go pause.Every(ctx, schedule.MaxWait/25, func() {
-		now := time.Now()
-		if now.Sub(last) > schedule.MaxWait {
-			stalls.Add(1)
-		}
-		last = now
-	})
-	return stalls
 }
 
 // isNew reports that a commit's answer is no replay, unless a lost answer explains the replay.
@@ -96,4 +69,18 @@ func (u *user) isNew(answer *apiv1.CommitResponse) bool {
 func (u *user) wasUnsureOf(method string) bool {
 	_, was := u.unsure.Load(method)
 	return was
+}
+
+// The bubble's clock stands still while the meter syncs, so the machine is calm.
+func TestNoCallIsRepeatedOnACalmMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		u, attempts := &user{T: t, stalls: stall.Start(t)}, 0
+		unsure := u.insist(t.Context(), func() reason.Reason {
+			attempts++
+			time.Sleep(time.Second)
+			return reason.OutcomeUnknown
+		})
+		equal(t, "attempts", attempts, 1)
+		equal(t, "unsure", unsure, false)
+	})
 }

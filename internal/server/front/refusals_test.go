@@ -228,7 +228,7 @@ func roles(u *user) {
 		{custom, emptyCall(u.custom.ListPermits)},
 		{custom, func(ctx context.Context) (err error) {
 			batch := &apiv1.SinkBatch{Calls: []*apiv1.SinkCall{{Settle: &apiv1.SettleRequest{}}}}
-			insist(ctx, func() reason.Reason {
+			u.insist(ctx, func() reason.Reason {
 				err = reason.FromProto(exchange(ctx, u, u.custom, batch)[0].Error)
 				return reason.Of(err)
 			})

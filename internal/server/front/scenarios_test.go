@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/internal/dev/standin"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
@@ -232,7 +233,12 @@ func (u *user) createMany(n int) []string {
 		creating.Go(func() {
 			for _, name := range part {
 				request := &apiv1.CreateRootRequest{Root: name, Services: []string{"tickets"}, Labels: u.labels("many")}
-				if _, err := u.authority.CreateRoot(u.ctx, request); err != nil {
+				_, err := u.authority.CreateRoot(u.ctx, request)
+				// These calls are a load of their own, so one may wait for longer than a node lets it without a stall.
+				for failures := 1; reason.Of(err) == reason.Overloaded && backoff.Wait(u.ctx, failures); failures++ {
+					_, err = u.authority.CreateRoot(u.ctx, request)
+				}
+				if err != nil {
 					u.Error(err)
 				}
 			}
@@ -396,7 +402,7 @@ func streamOfSpawns(u *user) {
 	}
 	batch.Calls[forged].Request.Token = "forged"
 	answers, left := map[uint64]*apiv1.SpawnAnswer{}, batch.Calls
-	insist(u.Context(), func() (why reason.Reason) {
+	u.insist(u.Context(), func() (why reason.Reason) {
 		stream := got(u.authority.SpawnStream(u.Context())).ok(u)
 		got(0, errors.Join(stream.Send(&apiv1.SpawnBatch{Calls: left}), stream.CloseSend())).ok(u)
 		left = nil

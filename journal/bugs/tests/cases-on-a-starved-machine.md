@@ -7,7 +7,7 @@ Status: fixed.
 **three-decays-stop-group** showed its bug: all three stores were set aside. The script changed a byte in each stopped store, and took it that nothing needed those blocks.
 But it did not look at the answer to its revoke, nor wait for a replica that lagged. After the restart, a late fence reads the root's rows, and a lagging replica needs a snapshot, which reads them all.
 Each of the two, brought about on purpose, gave CI's result. A read that meets damage in every copy stops a group by design, since one member must keep its data undamaged.
-The script now needs the acknowledgement, restarts the sinks, waits until every replica has applied the same entry, and only then changes the bytes. Its time for new work begins once each node has found its decay.
+The script now needs the acknowledgement, restarts the sinks, waits until every replica has applied the same entry, and only then stops them, changes the bytes and starts them on the decayed stores. Its time for new work begins once each node has found its decay.
 
 **handover-to-member-without-majority** could not start its cluster, and **remove-takes-leaving-voter** got no commit in 30 s, though it repeated the key. Both send all the nodes' traffic through the rig's proxy, which had two Python threads for each connection.
 On two crowded cores the proxy answered a dial later than the 1.5 s that a node allows, and the new dials added to its work. That was reproduced for the first case. The second left no logs of its nodes, so its cause is inferred.
@@ -24,7 +24,5 @@ No two scripts can claim one block of ports, but dev-never-starts-on-its-backup 
 **Tests.** The three cases, each of which still shows its bug on 0.6.0.
 
 **A second reader** ran six of the changed scripts on 0.6.0, and each showed its bug: those three, shard-forgets-revoke-during-move, leaving-voter-is-not-awaited and late-resume-ends-newer-suspension. The handover's had 14 handovers and 32 elections, against none at the authority.
-They are as strict about their own bugs. Two things that the scripts noticed by the way are lost, and were left because they go by speed or by the lag of a replica:
-
-- three-decays-stop-group no longer starts a group whose stores have all decayed.
-- A start, a set-up call or a proxy's stale view that takes up to three minutes fails no script. No script of the proxy's rigs has a stale view as its verdict.
+They are as strict about their own bugs. three-decays-stop-group had ceased to start a group whose stores have all decayed, and does so again.
+One thing that the scripts noticed by the way is lost, and was left because it goes by speed. A start, a set-up call or a proxy's stale view that takes up to three minutes fails no script. No script of the proxy's rigs has a stale view as its verdict.

@@ -12,10 +12,10 @@ Status: fixed.
 The second looked like a poll of one second, but the gateway has none on that path. Timestamps on a starved machine showed the question declined 0.35 s after the revoke began, by the gateway's check every 300 ms, and the answer then took 0.4 to 0.5 s.
 In four plays there, those cells took 0.47 to 0.95 s, and their controls 0.11 to 0.15 s. The gateway's one second for a fenced agent to take a message begins after the permit is settled.
 
-**Fix.** An agent's delay shows in every play. So the row of a late cell is played again on a new cluster, up to six times in all, and the shortest times of the cell and of its control are compared. The limit is unchanged.
+**Fix.** If [the meter of stalls](second-tries-needed-no-stall.md) saw a stall during a late cell's revoke, its row is played again on a new cluster, up to six times in all, and the shortest times of the cell and of its control are compared. The limit is unchanged.
 The agent that ignores a question has a control of its own, whose answer also crosses as its revoke begins. A revoke that waits for as long as its agent stalls still fails in the first play, and every other rule applies to every play.
 
-**Cost.** A run with no late cell plays two more cells. A delay that an agent causes only in some plays may pass.
+**Cost.** A run with no late cell plays two more cells.
 
 **Failed attempts.** Running the table apart from the other packages made failures rarer, and `make integration` still does so. Further plays alone were not enough: with the old control, a very slow machine kept the cell late in three plays of three.
 Going by order alone would miss a holder that waits for its agent for a few seconds.
@@ -23,4 +23,4 @@ Going by order alone would miss a holder that waits for its agent for a few seco
 **Tests.** `TestTheJudgeTellsAnAgentsDelayFromAStall` and `TestTheJudgeFindsPlantedFaults`. Two delays were also planted by hand, and each was found after six plays: a gateway that declines a question one second late, and a Go holder that waits two seconds for its agent to read.
 
 **A second reader** found it as strict for a delay that is there in every play, and for every other rule. The new control is right, since the transfer is not the agent's doing.
-It is less strict for a delay that comes only at times: one that shows in half of the plays now fails a cell once in 64 runs, and did so once in two. Times alone cannot tell that from a stall, so it was left.
+At first every late row was played again, so a delay that shows in half of the plays failed a cell once in 64 runs, and not once in two. The meter was added for that reason.

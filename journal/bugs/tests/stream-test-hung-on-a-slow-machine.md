@@ -12,6 +12,6 @@ Status: fixed.
 
 **Cost.** Those tests no longer use TCP. The tests on real processes and the benchmarks still do.
 
-**The same mistake elsewhere.** `TestTheEndOfObserveModeBreaksOffAnUpload` waited without a bound for an upload that a proxy with a lapsed lease may refuse. This was found by reading. The test now sends the upload again after a refusal, and bounds both of its waits.
+**The same mistake elsewhere.** `TestTheEndOfObserveModeBreaksOffAnUpload` waited without a bound for an upload that a proxy with a lapsed lease may refuse. This was found by reading. The test now sends the upload again after a refusal if [the meter of stalls](second-tries-needed-no-stall.md) saw a stall, and bounds both of its waits.
 
-**A second reader** found the scripted tests as strict. So is the upload's test in what it asserts, though it now passes over a first refusal of any kind, where it used to hang.
+**A second reader** found the scripted tests as strict. The upload's test at first passed over any refusal, so a refusal without a stall now fails it.

@@ -1,5 +1,5 @@
 # mark: fixed
-"""Each replica of a group has one decayed block, which no call needs. New work must go on.
+"""Each replica of a group starts on a store with one decayed block, which no call needs. New work must go on.
 --control leaves one replica sound. Either way, no row may be lost.
 
 A fence reads its root's rows, and a snapshot reads all. So the blocks decay only once every replica has caught up."""
@@ -44,6 +44,11 @@ def new_work(c, token):
     return reason
 
 
+def stop(c):
+    until(lambda: have_caught_up(c), "a replica lags")
+    c.stop(*c.sinks) == [0, 0, 0] or give_up("the sinks did not stop cleanly")
+
+
 def restart(c):
     c.start(*c.sinks)
     c.ready(*c.sinks, leaders=True) or give_up("the sinks did not start")
@@ -57,13 +62,13 @@ with Cluster([{"name": "billing", "external": True, "partitions": 1}]) as c:
         if reason or c.settle(admitted["permit"], os.urandom(16000), seconds=PATIENCE)[0] or rows > 10000:
             give_up("the stores got no blob files")
     c.revoke("old", PATIENCE)[0] is None or give_up("the revoke was not acknowledged")
-    until(lambda: have_caught_up(c), "a replica lags")
-    c.stop(*c.sinks) == [0, 0, 0] or give_up("the sinks did not stop cleanly")  # Their caches would hide the decay.
+    stop(c)
     restart(c)
-    until(lambda: have_caught_up(c), "a replica lags after the restart")
+    stop(c)
     decayed = {node: largest(c, node) for node in c.sinks[: 2 if "--control" in sys.argv else 3]}
     for path in decayed.values():
         flip(path)
+    restart(c)
     token = c.carrier("new", ["billing"])
     until(lambda: all(re.search("decayed|damaged", c.log(node)) for node in decayed), "a node did not find its decay")
     end = time.monotonic() + 50

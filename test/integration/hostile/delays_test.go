@@ -12,7 +12,7 @@ import (
 const (
 	// maxAgentDelay is how much later a revoke may be acknowledged than that of an agent that only waits.
 	maxAgentDelay = time.Second
-	// maxPlays is how often a cell must be late for its agent to be the cause.
+	// maxPlays is how often a cell may be late in a stall before its agent is taken for the cause.
 	maxPlays = 6
 )
 
@@ -30,11 +30,13 @@ func controlOf(cell situation, played []situation) situation {
 
 // lastingDelays plays the rows, and returns the cells whose agents delay their revokes.
 //
-// An agent's delay is there in every play, and a stall of the machine is not. So the row of a late cell is played
-// again, and each cell's shortest time counts. So does its control's, or a stall there would excuse the agent.
-func lastingDelays(t *testing.T, rows []ending, play func([]ending) []*record) (late []violation) {
-	shortest := map[situation]time.Duration{}
-	for n := 1; n <= maxPlays && len(rows) > 0; n++ {
+// A late cell is a violation at once, unless the machine stalled during its revoke. Its row is then played again,
+// and each cell's shortest time counts. So does its control's, or a stall there would excuse the agent.
+func lastingDelays(
+	t *testing.T, rows []ending, stalled func(began, ended time.Time) bool, play func([]ending) []*record,
+) (late []violation) {
+	shortest, excused := map[situation]time.Duration{}, map[situation]bool{}
+	for n := 1; len(rows) > 0; n++ {
 		var timed []situation
 		for _, r := range play(rows) {
 			// An overdue revoke is a violation already.
@@ -46,13 +48,18 @@ func lastingDelays(t *testing.T, rows []ending, play func([]ending) []*record) (
 				took = min(took, earlier)
 			}
 			shortest[r.situation], timed = took, append(timed, r.situation)
+			excused[r.situation] = n < maxPlays && stalled(r.due, r.acknowledged)
 		}
-		late, rows = nil, nil
+		rows = nil
 		for _, cell := range timed {
 			if control, ok := shortest[controlOf(cell, timed)]; ok && shortest[cell] > control+maxAgentDelay {
 				detail := fmt.Sprintf("at best %v, against %v, after play %d", shortest[cell], control, n)
 				t.Logf("%v is late: %s", cell, detail)
-				late, rows = append(late, violation{cell, agentDelays, detail}), append(rows, cell.ending)
+				if excused[cell] {
+					rows = append(rows, cell.ending)
+				} else {
+					late = append(late, violation{cell, agentDelays, detail})
+				}
 			}
 		}
 		slices.Sort(rows)
@@ -67,20 +74,24 @@ func TestTheJudgeTellsAnAgentsDelayFromAStall(t *testing.T) {
 	for name, c := range map[string]struct {
 		// The last of these times goes for all further plays.
 		agent, control []time.Duration
-		plays, found   int
+		// The machine stalls in this many of the first plays.
+		stalls, plays, found int
 	}{
-		"no delay":                      {[]time.Duration{quick + maxAgentDelay}, []time.Duration{quick}, 1, 0},
-		"a stall of both":               {[]time.Duration{3 * slow}, []time.Duration{3 * slow}, 1, 0},
-		"two stalls":                    {[]time.Duration{slow, 3 * slow, quick}, []time.Duration{quick}, 3, 0},
-		"a delay":                       {[]time.Duration{slow}, []time.Duration{quick}, maxPlays, 1},
-		"a delay and a stalled control": {[]time.Duration{slow}, []time.Duration{quick, slow}, maxPlays, 1},
+		"no delay":                      {[]time.Duration{quick + maxAgentDelay}, []time.Duration{quick}, 0, 1, 0},
+		"a stall of both":               {[]time.Duration{3 * slow}, []time.Duration{3 * slow}, 1, 1, 0},
+		"two stalls":                    {[]time.Duration{slow, 3 * slow, quick}, []time.Duration{quick}, 2, 3, 0},
+		"one delay with no stall":       {[]time.Duration{slow, quick}, []time.Duration{quick}, 0, 1, 1},
+		"a stall and then a delay":      {[]time.Duration{slow, slow, quick}, []time.Duration{quick}, 1, 2, 1},
+		"a delay in endless stalls":     {[]time.Duration{slow}, []time.Duration{quick}, 99, maxPlays, 1},
+		"a delay and a stalled control": {[]time.Duration{slow}, []time.Duration{quick, slow}, 99, maxPlays, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			plays, due := 0, time.Now()
 			timed := func(s situation, times []time.Duration) *record {
 				return &record{situation: s, due: due, acknowledged: due.Add(times[min(plays, len(times))-1])}
 			}
-			found := lastingDelays(t, endings, func(rows []ending) []*record {
+			stalled := func(_, _ time.Time) bool { return plays <= c.stalls }
+			found := lastingDelays(t, endings, stalled, func(rows []ending) []*record {
 				if plays++; plays > 1 && !slices.Equal(rows, []ending{cell.ending}) {
 					t.Errorf("play %d has the rows %q", plays, rows)
 				}

@@ -21,6 +21,7 @@ import (
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/must"
+	"github.com/rootfence/rootfence/test/stall"
 )
 
 // These are the lengths of faults.
@@ -53,7 +54,8 @@ type stage struct {
 
 // run returns the violations in the adapter's rows.
 func run(t *testing.T, a *adapter, endings ...ending) (found []violation) {
-	delayed := lastingDelays(t, endings, func(endings []ending) []*record {
+	stalls := stall.Start(t)
+	delayed := lastingDelays(t, endings, stalls.During, func(endings []ending) []*record {
 		records, secrets := playRows(t, a, endings)
 		found = append(found, judge(records, a, secrets)...)
 		return records

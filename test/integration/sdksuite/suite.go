@@ -16,6 +16,7 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/test/must"
+	"github.com/rootfence/rootfence/test/stall"
 )
 
 // Run runs each case on a cluster of its own.
@@ -134,12 +135,13 @@ func killedAfterItsEffect(w *world) {
 }
 
 // slowButAlive has a rival want the key for three times the silence that would cost the holder its permit.
-// A stall of the machine is such a silence too, but only a holder that shows no life loses one key after another.
+// A stall of the machine is such a silence too, so a holder that loses its key in a stall is given another.
 func slowButAlive(w *world) {
+	stalls := stall.Start(w.t)
 	holder, rival := w.agent(), w.resolver()
 	keys, kept := []string{"k1", "k2", "k3", "k4"}, false
 	for i := 0; i < len(keys) && !kept; i++ {
-		effect, rivalActed := w.guarded(keys[i]), false
+		effect, rivalActed, began := w.guarded(keys[i]), false, time.Now()
 		finish := w.upstream.catch(holder, effect, "/before")
 		for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
 			got := rival.begin(effect)()
@@ -153,6 +155,9 @@ func slowButAlive(w *world) {
 			w.t.Fatalf("the rival got a receipt, and then the holder got %+v", got)
 		}
 		if !kept {
+			if !stalls.Since(began) {
+				w.t.Fatalf("the machine did not stall, and the holder got %+v", got)
+			}
 			w.t.Logf("the holder has lost %s: %s", keys[i], w.expect(got, "UNAVAILABLE").Message)
 			w.expect(rival.decide(effect), "committed")
 		}
