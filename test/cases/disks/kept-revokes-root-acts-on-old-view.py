@@ -1,4 +1,4 @@
-# mark: open
+# mark: sometimes
 """The authority restarts while the archive's store is down, in a cluster whose lease is 30 s, and keeps a root's revoke.
 The root should not act, since nothing acts during the wait. --control lets the lease pass before the revoke."""
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: sometimes
 """Repair is off, and each sync of one sink takes 1.5 s (by strace). The manual says to replace such a node, and 0.6.0
 does that. Now every try is refused, since that node must save within 2 s a map which the try itself has just changed.
 With --control a sync takes 20 ms."""
