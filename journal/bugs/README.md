@@ -1116,6 +1116,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Building the mutants took CI past its time](tests/mutants-builds-starve-other-stages.md) | fixed |
 | [The index called entries fixed whose own text left something open](tests/open-remainders-are-called-fixed.md) | fixed |
 | [Two tests of a refusal failed on a crowded machine](tests/refusals-in-tests-turn-unknown.md) | fixed |
+| [Four tests tried again whether or not the machine had stalled](tests/second-tries-needed-no-stall.md) | fixed |
 | [The simulator did not tell a replica that its node has an archive](tests/simulator-hides-archive-from-replica.md) | fixed |
 | [A test of a stream's bound hung on a slow machine](tests/stream-test-hung-on-a-slow-machine.md) | fixed |
 | [Two tests failed on a machine with a third of its cores](tests/tests-that-went-by-the-clock.md) | fixed |
