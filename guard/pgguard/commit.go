@@ -84,9 +84,18 @@ func (db *DB) commit(ctx context.Context, conn *pgconn.PgConn, attempt guard.Att
 	ctx, stop := db.whileCommitting(ctx, attempt.ID)
 	defer stop()
 	return commitDurably(ctx, conn, fmt.Sprintf(recordAndCommit, textLiteral(db.session.role),
-		textLiteral(attempt.ID), textLiteral(db.service), textLiteral(timelineOf(attempt.VoidScope)),
+		textLiteral(attempt.ID), textLiteral(db.ownerOf(attempt)), textLiteral(timelineOf(attempt.VoidScope)),
 		bytesLiteral([]byte(result.ExternalRef)), bytesLiteral(result.Body),
 		lockOf(attempt.ID), progressOf(attempt.ID)))
+}
+
+// ownerOf returns the service that may prune the attempt's row. A caller may give the transaction to another service's
+// guard, and only that service can tell whether the permit is still open.
+func (db *DB) ownerOf(attempt guard.Attempt) string {
+	if attempt.Service == "" { // A caller has made it without a guard.
+		return db.service
+	}
+	return db.cluster + "/" + attempt.Service
 }
 
 // whileCommitting returns the context for a COMMIT. It lasts for finishTimeout, and for as long again whenever the
