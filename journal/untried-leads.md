@@ -61,7 +61,7 @@ Testers of release 0.7.0 read these in the code, or saw them once, and made no s
 
 ## Clients and connectors
 
-- A `pgguard` transaction that is given to another service's guard is recorded under its own DB's service. `Prune` may then delete its row while the permit is open, and a resolver would void a committed attempt.
+- A `pgguard` transaction that is given to another cluster's guard is recorded under its own DB's cluster. `Prune` may then delete its row while the permit is open, and a resolver would void a committed attempt.
 - Python's and TypeScript's attempts get at most 8 s, where Go allows a bundle 20 ms more for each epoch.
 - A Go run's calls share one watch. A local activity that waits for a suspended service may keep a child's start waiting for up to 9 minutes after its root's resume.
 - An activity that a root's suspension refused goes on waiting while all its token's services are suspended, even if it calls none.
@@ -72,7 +72,6 @@ Testers of release 0.7.0 read these in the code, or saw them once, and made no s
 ## The adapters
 
 - An OpenAI state that a process without the adapter approves and saves again should lose its field `rootfence`, and then escape a stop.
-- BullMQ: `updateData` on the job that a duplicate `add` returns stores the dropped, finished carrier's token in the real job.
 - Parallel sub-agents of a job's agent are numbered by arrival, so a retry may swap a stopped one's carrier.
 - Two wrapped functions that one node calls share their keys (Python).
 - An OpenAI job with a session that fails after its agent's turn was saved has a longer `history` in the retry, and so new keys.
@@ -89,8 +88,7 @@ These come from reading, unless they say otherwise.
 - With five replicas and two dead members, `status` was seen to advise `node remove`, which is refused until the second is replaced. Release 0.6.0 allowed it.
 - An auditor's `revoke ROOT --dry-run` was seen to get `FORBIDDEN` in a directory with a revoke that was sent during a wait for the archive. Of two commands with one `--out`, one may remove the record that the other has resumed.
 - A killed rehearsal with `--older-point` is told to repeat its command, which cannot work while the cluster runs. A repeat without the flag may drop the warning of the point that was passed over.
-- A Temporal update whose handler finishes during a late close may report success and lose its change. pgguard takes any error 57014 at `COMMIT` for a void, so with pgx's handler for cancel requests an activity may run again for ever.
-- A River heir whose scope forbids the job's kind may block those behind it. An `InsertTx` that is committed despite `KEY_REUSED` may leave its heir in the row.
+- A River `InsertTx` that is committed despite `KEY_REUSED` may leave its heir in the row.
 - An API key that is cut to 64 characters, or a token whose `~` is escaped twice, may pass the screen of keys and names.
 - An OAuth token that lives for a second may expire before its first use.
 - `errDenied` advises `--job-never`, which may not apply after a 202.
