@@ -1,5 +1,7 @@
 # What the fixes of 0.7.0 cost
 
+The [latest comparison of the storm](#the-storm-at-89b0173c) is the last section. The others are of earlier commits.
+
 `bin/rootfence drill workloads/storm.json` ran at 879eaaa3 and at fb90b73d in turn, three times each, on one virtual machine of 32 cores.
 
 | | 879eaaa3 | fb90b73d |
@@ -28,7 +30,7 @@ The same comparison was made with fef0b5c8, which also syncs `last-batch` before
 | seconds that the cores waited for their host | 1, 4, 64 | 1, 5, 10 |
 
 No run had a violation, a failed effect or a late generator, and all six missed a goal for speed. The long stalls did not come again.
-**The fixes cost about 1 ms on the median effect, 3 ms on the median certificate, and 2% to 11% more CPU.** Three pairs make those figures rough, and the new code always ran second.
+Up to that commit, the fixes cost about 1 ms on the median effect, 3 ms on the median certificate, and 2% to 11% more CPU. Three pairs make those figures rough, and the new code always ran second.
 `sink-paused` and `sink-cut-off` were not run at that commit.
 
 ## Under faults, and through edges
@@ -74,3 +76,36 @@ It has no fault and no overload, so it shows only that edges refuse nothing for 
 The drill `failover-silent` ran three times each on 879eaaa3 and 2d5b29e6, alternately, on 32 cores, with 10,000 roots and 50,000 effects a second for 90 s. No run had a violation, and the CPU for each effect was the same.
 Of 4.5 million effects, the old commit failed 3, 2 and 2, and the new one 2, 1 and 5, so both miss the limit of none. The new commit's third run had two attempts refused with `OVERLOADED`, whose source was not recorded.
 Its slowest acknowledgements took 1,060, 610 and 661 ms, against 733, 657 and 746 ms. Three pairs cannot settle counts that are so small.
+
+## The storm at 89b0173c
+
+Commits 879eaaa3 and 89b0173c ran alternately, three times each and with no warm-up, on one virtual machine of 32 AMD EPYC cores and 128 GiB.
+Each ran its own drill at full size, with the file's seed: 40,000 roots and 150,000 effects a second for 90 s.
+
+```sh
+make build
+bin/rootfence drill workloads/storm.json
+```
+
+**None of the six runs had a violation or a failed effect,** among 13.5 million live effects each. None was late.
+
+| | 879eaaa3 | 89b0173c |
+|---|--:|--:|
+| CPU for each effect, µs | 45.4, 41.1, 40.9 | 47.1, 44.6, 47.9 |
+| a live effect, median ms | 8.2, 7.8, 7.8 | 8.7, 8.6, 9.1 |
+| a live effect, p99 ms | 40, 18, 19 | 33, 26, 29 |
+| an acknowledgement, p99 ms | 16, 14, 15 | 19, 18, 22 |
+| a certificate, median ms | 10.6, 9.8, 9.8 | 12.7, 12.3, 13.8 |
+| a certificate, p99 ms | 20, 17, 18 | 23, 22, 26 |
+| the generator's own CPU for each effect, µs | 14.1, 12.4, 12.5 | 14.2, 12.9, 14.4 |
+| seconds that the cores waited for their host | 1, 3, 1 | 1, 1, 5 |
+
+All six exited 1, because they missed the file's limit of 15 ms on a live effect's p99.
+The new commit's third run also missed the limit of 20 ms on an acknowledgement's p99, and that of 1.25 on `live_p99_ratio`, with 1.254.
+
+**Pair by pair, the new code took 4%, 8% and 17% more CPU, about 1 ms longer for the median effect, and 2 to 4 ms longer for the median certificate.**
+The p99 of acknowledgements and of certificates was higher in every pair, and that of live effects in two.
+
+Three pairs make these figures rough. The commits' ranges of CPU overlap, and the new code always ran second.
+In the third pair the generator's own CPU also rose by 16%, so part of that pair's gap may be the machine's.
+These runs do not show whether the cost has grown since fef0b5c8, which was measured in a separate series. The drills with faults or edges were not repeated in this one.
