@@ -638,6 +638,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
+| [A job whose COMMIT is always cancelled runs again for ever](postgres-and-river/cancelled-commit-ignores-jobs-attempts.md) | open |
+| [A duplicate whose scope forbids a unique job keeps it from later duplicates](postgres-and-river/forbidden-heir-loses-unique-job.md) | open |
 | [A unique River job that passes to a live duplicate completes without its follow-up](postgres-and-river/heir-loses-stopped-follow-up.md) | open |
 | [A unique job never passes to a duplicate beyond its 200th heir](postgres-and-river/late-duplicate-leaves-no-heir.md) | open |
 | [An outage still loses the later follow-ups of a job that has acted](postgres-and-river/outage-times-out-follow-ups.md) | open |
@@ -658,6 +660,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A job that failed at an old worker was cancelled by a new one](postgres-and-river/job-retried-by-other-release-is-cancelled.md) | fixed |
 | [A stop in a unique job's last attempt loses the live duplicate](postgres-and-river/last-attempts-stop-loses-heir.md) | fixed |
 | [One parent's stopped duplicates use up all of a unique job's heirs](postgres-and-river/one-parent-fills-jobs-heirs.md) | fixed |
+| [A committed transaction is missing from the ledger after another service has pruned its row](postgres-and-river/other-services-prune-voids-commit.md) | fixed |
 | [A process that died while PostgreSQL hung left a permit for a person](postgres-and-river/pg-hang-and-restart-needs-person.md) | fixed |
 | [Work that commits in plain pgx never committed under pgguard](postgres-and-river/pg-ordinary-work-never-commits.md) | fixed |
 | [The mark failed effects behind a busy PgBouncer](postgres-and-river/pgbouncer-queue-fails-marked-effects.md) | fixed |
@@ -1047,6 +1050,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [A child that started without a carrier fails although it was rebound](temporal/child-of-full-root-is-lost-despite-rebind.md) | open |
+| [An update that finishes while its run closes reports success and loses its change](temporal/closing-run-loses-running-update.md) | open |
 | [An activity that a worker of 0.5.0 began does not move with its workflow](temporal/old-workers-activity-stays-behind.md) | open |
 | [A workflow that completes during an outage of the authority never starts its detached child](temporal/outage-loses-detached-child.md) | open |
 | [A revoked parent's timeout ends its rebound child](temporal/parents-timeout-ends-rebound-child.md) | open |
