@@ -352,7 +352,7 @@ type CheckCarrierResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The carrier's first root is revoked, and no other root holds it. False does not say that it may act.
 	Revoked bool `protobuf:"varint,1,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	// The carrier will make no new effect: it is revoked, stopped or sealed.
+	// The carrier is revoked, stopped or sealed. This is no acknowledgement: a sink may accept its effects until fenced.
 	Ended         bool                      `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`
 	Standing      *commonv1.CarrierStanding `protobuf:"bytes,3,opt,name=standing,proto3" json:"standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
