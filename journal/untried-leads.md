@@ -83,9 +83,7 @@ Testers of release 0.7.0 read these in the code, or saw them once, and made no s
 These come from reading, unless they say otherwise.
 
 - After a kill and a restart with 40,000 roots, one authority node once never answered. Its log was lost, and 26 more restarts did not show it.
-- `CheckCarrier` once said `ended`, and the carrier then committed before the fence. The field's comment says that it will make no new effect.
 - An agent's `Finish` may replace the reason of a kept revoke. A key whose revoke is kept may still pin request ids and read `status`.
-- With five replicas and two dead members, `status` was seen to advise `node remove`, which is refused until the second is replaced. Release 0.6.0 allowed it.
 - An auditor's `revoke ROOT --dry-run` was seen to get `FORBIDDEN` in a directory with a revoke that was sent during a wait for the archive. Of two commands with one `--out`, one may remove the record that the other has resumed.
 - A killed rehearsal with `--older-point` is told to repeat its command, which cannot work while the cluster runs. A repeat without the flag may drop the warning of the point that was passed over.
 - A River `InsertTx` that is committed despite `KEY_REUSED` may leave its heir in the row.

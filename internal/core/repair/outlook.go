@@ -48,12 +48,23 @@ func (p *planner) outlookOf(id topology.NodeID) string {
 			holds = true
 		}
 	}
+	unfinished := slices.IndexFunc(p.m.Groups, func(g *topology.Group) bool { return p.mayStillNeed(g, id) })
 	switch {
 	case holds:
 		return fmt.Sprintf("the replicas of %s move once it has been silent for %v", name, p.m.RepairAfter())
+	case unfinished >= 0:
+		return fmt.Sprintf("%s has not finished moving off %s, which cannot be removed until then; "+
+			"the move ends only when every member of %[1]s answers, so bring back or replace any that is silent",
+			p.m.Groups[unfinished].Name, name)
 	case held:
 		return fmt.Sprintf("other nodes have taken the replicas of %s; "+
 			"if it is gone for good, run `rootfence node remove %[1]s`", name)
 	}
 	return ""
+}
+
+// mayStillNeed reports that a move off the node is not yet durable, so that the node's removal would be refused.
+func (p *planner) mayStillNeed(g *topology.Group, id topology.NodeID) bool {
+	standing := p.Groups[g.ID]
+	return slices.Contains(standing.Voters, id) || slices.Contains(g.Leaving, id) && !standing.Settled
 }

@@ -255,3 +255,18 @@ func TestOutlook(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOutlookAdvisesARemovalOnlyOnceTheMoveHasFinished(t *testing.T) {
+	m, view, _ := scene{zones: "abcdef", groups: "62345", silent: ids{1}, edit: func(m *apiv1.ClusterMap) {
+		m.Groups[0].FormerMembers, m.Groups[0].Leaving = []uint64{1}, []uint64{1}
+	}}.build()
+	for _, settled := range []bool{false, true} {
+		standing := view.Groups[1]
+		standing.Settled = settled
+		view.Groups[1] = standing
+		lines := repair.Outlook(m, view)
+		if len(lines) != 1 || strings.Contains(lines[0], "`rootfence node remove n1`") != settled {
+			t.Errorf("with settled %v, status says %q", settled, lines)
+		}
+	}
+}
