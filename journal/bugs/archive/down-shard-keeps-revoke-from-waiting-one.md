@@ -14,4 +14,4 @@ Release 0.6.0 keeps no revoke, and promises none.
 
 **Cost.** The command takes 10 s longer to fail. A misspelt root no longer keeps the others from being cut during the wait.
 
-**Test.** [The case](../../../test/cases/disks/down-shard-keeps-revoke-from-waiting-one.py), which is run by hand because it goes by time.
+**Test.** [The case](../../../test/cases/disks/down-shard-keeps-revoke-from-waiting-one.py), which is run by hand because it goes by time. `TestEachSilentShardGetsItsRevokesWhateverTheOtherDoes` is the quick test of `SendEach`, though not of the command's turn to it.

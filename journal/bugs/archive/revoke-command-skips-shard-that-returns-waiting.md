@@ -13,4 +13,4 @@ Release 0.6.0 keeps no revoke, and promises none.
 
 **Fix.** `SendToSilent` repeats each call that got no definite answer, for as long as the command runs. The limit of 64 calls now holds for each shard, so one that is down cannot use up the calls of the others.
 
-**Test.** [The case](../../../test/cases/disks/revoke-command-skips-shard-that-returns-waiting.py), which is run by hand because it goes by time.
+**Test.** [The case](../../../test/cases/disks/revoke-command-skips-shard-that-returns-waiting.py), which is run by hand because it goes by time. `TestEachSilentShardGetsItsRevokesWhateverTheOtherDoes` is the quick test.
