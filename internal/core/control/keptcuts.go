@@ -1,6 +1,7 @@
 package control
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -146,6 +147,15 @@ func (r *role) keepCut(request *pb.KeepCut, reply replica.Answer[*pb.Empty]) {
 		last[shard].Roots = append(last[shard].Roots, []byte(root))
 	}
 	r.keep(cuts, func() { reply(&pb.Empty{}, nil) })
+}
+
+// HasKeptRevokeOf reports whether the control group says that it has kept the revoke of the named key.
+// It offers a cut of no roots, which changes nothing. The group's refusal gives no cause, so it counts only if the
+// same offer is taken from a name that no key has.
+func HasKeptRevokeOf(name string, version uint64, offer func(*pb.KeepCut) error) bool {
+	refusal, ok := errors.AsType[*reason.Error](offer(&pb.KeepCut{ControlVersion: version, Actor: name}))
+	return ok && refusal.Message == errNotKept.Message &&
+		offer(&pb.KeepCut{ControlVersion: version, Actor: "(no key)"}) == nil
 }
 
 func (r *role) prolongingWait(reply replica.Answer[*pb.ControlState]) replica.Answer[*pb.ControlState] {

@@ -117,6 +117,28 @@ func TestKeptRevokesAreJudgedInOrderAndMadeOnlyOnceTheGroupIsCleared(t *testing.
 	}
 }
 
+func TestOnlyAKeptRevokeIsHeldAgainstAKey(t *testing.T) {
+	g := newWaitingGroup(t, createKey("leaked", access.NewKey(), "operator"),
+		createKey("sound", access.NewKey(), "operator"))
+	must.Get(g.ask(revokeKey("leaked")))
+	if why := g.keep("sound", "run"); why != "" {
+		t.Fatal(why)
+	}
+	version, before := g.machine.state().Version, g.machine.kept()
+	offer := func(cut *pb.KeepCut) error {
+		_, err := g.ask(cut)
+		return err
+	}
+	down := func(*pb.KeepCut) error { return reason.Unavailable.Errorf("no leader") }
+	got := []bool{
+		HasKeptRevokeOf("leaked", version, offer), HasKeptRevokeOf("sound", version, offer),
+		HasKeptRevokeOf("sound", version+1, offer), HasKeptRevokeOf("sound", version, down),
+	}
+	if want := []bool{true, false, false, false}; !slices.Equal(got, want) || !proto.Equal(g.machine.kept(), before) {
+		t.Errorf("the answers are %v, want %v, and the group keeps %v", got, want, g.machine.kept())
+	}
+}
+
 func TestAShardThatIsDownProlongsTheWaitOnlyBrieflyAndStillGetsItsCut(t *testing.T) {
 	g := newWaitingGroup(t)
 	if why := g.keep("pager", "run"); why != "" {

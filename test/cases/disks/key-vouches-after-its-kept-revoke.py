@@ -1,4 +1,4 @@
-# mark: open
+# mark: by-hand
 """The cluster waits for the archive, and keeps the revoke of an operator's key. That key should never be accepted again,
 so its vouch should be refused. --control revokes the key before the wait."""
 
