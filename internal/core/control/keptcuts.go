@@ -67,6 +67,8 @@ type keeper struct {
 	made map[ident.Root]bool
 	// waitEnds is zero until this leader prolongs the wait.
 	waitEnds replica.Instant
+	// lastAwaited is the id of the last cut that was kept by then. Later ones do not put off the end.
+	lastAwaited uint64
 }
 
 func (r *role) changeKept(entry *pb.ControlEntry, applied func()) {
@@ -197,7 +199,7 @@ func (r *role) makeKeptCuts(now replica.Instant) (wake replica.Instant) {
 	r.revokeKeptKeys()
 	wake = replica.Never
 	if k.waitEnds == 0 {
-		k.waitEnds = now + keptCutPatience
+		k.waitEnds, k.lastAwaited = now+keptCutPatience, k.proposed.LastId
 	}
 	if now < k.waitEnds {
 		wake = k.waitEnds
@@ -235,7 +237,9 @@ func (r *role) sendKeptCut(shard topology.GroupID, cut *pb.KeptCut) {
 		if why := reason.Of(err); why.Temporary() || why.Uncertain() {
 			r.keeper.retryAt = r.leader.Now() + keptCutPause
 		} else {
-			r.keeper.waitEnds = r.leader.Now() + keptCutPatience
+			if cut.Id <= r.keeper.lastAwaited {
+				r.keeper.waitEnds = r.leader.Now() + keptCutPatience
+			}
 			r.changeKept(&pb.ControlEntry{Kept: &pb.KeptCutsChange{Done: cut.Id}}, func() {})
 		}
 	})

@@ -25,7 +25,9 @@ type waitingGroup struct {
 	role      replica.Role
 	pending   []func()
 	shardDown bool
-	cut       []string
+	// downFor is a root whose cuts alone fail, as if it had a shard of its own.
+	downFor string
+	cut     []string
 }
 
 func newWaitingGroup(t *testing.T, keys ...*pb.ChangeControl) *waitingGroup {
@@ -47,7 +49,7 @@ func (g *waitingGroup) Propose(data []byte, applied func(any)) {
 
 func (g *waitingGroup) Call(_ topology.GroupID, request proto.Message, _ replica.CallOptions, done replica.Reply) {
 	g.Read(func() {
-		if g.shardDown {
+		if g.shardDown || ident.Root(request.(*pb.Cut).Roots[0]).Name() == g.downFor {
 			done(nil, reason.Unavailable)
 			return
 		}
@@ -198,5 +200,25 @@ func TestARepeatOfACutThatIsMadeDoesNotProlongTheWait(t *testing.T) {
 	g.shardDown = false
 	if g.pass(time.Second); !slices.Equal(g.cut, []string{"run", "other"}) || g.prolongsWait() {
 		t.Errorf("it has cut %q, and still keeps %v", g.cut, g.machine.kept())
+	}
+}
+
+func TestNewRevokesDoNotProlongTheWaitForAShardThatIsDown(t *testing.T) {
+	g := newWaitingGroup(t)
+	if why := g.keep("pager", "stuck"); why != "" {
+		t.Fatal(why)
+	}
+	g.suspect, g.downFor = false, "stuck"
+	for i := 0; g.prolongsWait(); i++ {
+		if time.Duration(i)*time.Second > keptCutPatience {
+			t.Fatalf("the wait has lasted for %d s", i)
+		}
+		if why := g.keep("pager", fmt.Sprint("run-", i)); why != "" {
+			t.Fatal(why)
+		}
+		g.pass(time.Second)
+	}
+	if len(g.cut) == 0 {
+		t.Error("no new root was cut")
 	}
 }

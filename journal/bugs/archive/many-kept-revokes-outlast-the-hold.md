@@ -11,7 +11,7 @@ On a crowded machine with no delay on the links, 5,000 kept revokes in four shar
 
 Release 0.6.0 keeps no revoke, and promises none.
 
-**Fix.** Each cut that is made begins the 5 s anew, so the hold ends with the last cut, or after 5 s in which no shard has taken one.
+**Fix.** Each cut that [was kept before the hold began](new-revokes-prolong-wait-for-down-shard.md) begins the 5 s anew when it is made, so the hold ends with the last cut, or after 5 s in which no shard has taken one.
 
 **Cost.** Every root waits until all kept cuts are made. In the case that took 16 s.
 
