@@ -16,6 +16,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A job's retry doubles a write when its agent's parallel calls come in another order](adapters/parallel-tools-double-write-in-retry.md) | open |
 | [A resumed subgraph repeats its finished writes if its delegate has another name](adapters/renamed-delegate-restarts-subgraph.md) | open |
 | [A resumed task gets the saved result of another call if its caller had been retried](adapters/retried-callers-task-waits-and-resumes.md) | open |
+| [A retried node repeats the writes of a subgraph that has `checkpointer=True`](adapters/retried-node-repeats-subgraph-with-memory.md) | open |
+| [A retried subgraph asks a person again about an order that their first answer has placed](adapters/retried-subgraph-forgets-siblings-answer.md) | open |
 | [Jobs that BullMQ dropped as duplicates filled their root](adapters/dropped-duplicates-fill-root.md) | fixed in part |
 | [After an edit of the state, a node's corrected job got KEY_REUSED](adapters/edited-nodes-job-cannot-write.md) | fixed in part |
 | [An edited node's write waits for the answer to another, even at another service](adapters/edited-nodes-write-waits-for-other-service.md) | fixed in part |
@@ -149,6 +151,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A root whose revoke was kept acts after a second restart](archive/kept-revoke-loses-race-after-restart.md) | open |
 | [A root goes on acting during the wait for the archive, after its revoke was kept](archive/kept-revokes-root-acts-on-old-view.md) | open |
 | [An operator's key can still vouch after its revoke was kept](archive/key-vouches-after-its-kept-revoke.md) | open |
+| [Beside a shard that is down, the revoke command sends only 64 roots of a shard in each 10 s of its wait](archive/revoke-one-by-one-stops-at-64-roots.md) | open |
+| [A shard that is down sometimes still keeps the revoke command from sending the other shards' roots](archive/uncertain-revoke-is-not-sent-one-by-one.md) | open |
 | [With the store down, a stop with an abandoned permit stayed pending and named no wait](archive/abandoned-stop-stays-pending.md) | fixed in part |
 | [An acknowledged stop was answered as forced once its root was archived or restored](archive/acknowledged-stop-turns-forced.md) | fixed in part |
 | [A member that stayed up, and lagged, let two rolled-back members skip the check](archive/lagging-member-clears-rollback.md) | fixed in part |
@@ -210,6 +214,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A moved archive was called sound before it had the last packs](archive/move-called-sound-too-early.md) | fixed |
 | [The note of an archive's move refused good restores](archive/move-note-refused-good-restores.md) | fixed |
 | [A move of the archive that is taken back leaves a new node's rows at the other place](archive/move-taken-back-loses-new-nodes-rows.md) | fixed |
+| [A trickle of new revokes keeps the whole cluster waiting for as long as one shard is down](archive/new-revokes-prolong-wait-for-down-shard.md) | fixed |
 | [After the newest disks were put back, other nodes ignored the group's leaders](archive/newest-disks-are-ignored.md) | fixed |
 | [`status` was healthy although a node had missed `archive set`](archive/node-without-archive-is-healthy.md) | fixed |
 | [A restore from 0.4.0's archive did not say that open calls are missing](archive/old-archive-lacks-open-calls-unsaid.md) | fixed |
@@ -639,6 +644,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [A job whose COMMIT is always cancelled runs again for ever](postgres-and-river/cancelled-commit-ignores-jobs-attempts.md) | open |
+| [A rebound duplicate of a unique job stops counting once the job has completed](postgres-and-river/finished-job-forgets-rebound-duplicate.md) | open |
 | [A duplicate whose scope forbids a unique job keeps it from later duplicates](postgres-and-river/forbidden-heir-loses-unique-job.md) | open |
 | [A unique River job that passes to a live duplicate completes without its follow-up](postgres-and-river/heir-loses-stopped-follow-up.md) | open |
 | [A unique job never passes to a duplicate beyond its 200th heir](postgres-and-river/late-duplicate-leaves-no-heir.md) | open |
@@ -646,6 +652,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Behind PgBouncer, a stopped process holds up a revoke](postgres-and-river/pgbouncer-stopped-holder-holds-revoke.md) | open |
 | [A plugin that encrypts arguments made a repeated insert act twice](postgres-and-river/plugin-makes-repeated-insert-act-twice.md) | open |
 | [A slow COMMIT behind a full PgBouncer is rolled back](postgres-and-river/slow-commit-behind-full-pooler.md) | open |
+| [A rebound unique job that has completed runs again once its carrier is stopped](postgres-and-river/stop-repeats-finished-rebound-job.md) | open |
 | [A refused follow-up held the revoke that had refused it](postgres-and-river/follow-up-insert-holds-revoke.md) | fixed in part |
 | [A rebound agent's unique job ran twice](postgres-and-river/rebound-parents-unique-job-runs-twice.md) | fixed in part |
 | [A stopped carrier's unique job swallowed a live sibling's insert](postgres-and-river/stopped-siblings-unique-job-swallows-insert.md) | fixed in part |
@@ -1050,6 +1057,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [A child that started without a carrier fails although it was rebound](temporal/child-of-full-root-is-lost-despite-rebind.md) | open |
+| [A cron workflow or one with a retry policy drops an accepted request to cancel, and acts after the resume](temporal/closing-cron-run-loses-cancel.md) | open |
 | [An update that finishes while its run closes reports success and loses its change](temporal/closing-run-loses-running-update.md) | open |
 | [An activity that a worker of 0.5.0 began does not move with its workflow](temporal/old-workers-activity-stays-behind.md) | open |
 | [A workflow that completes during an outage of the authority never starts its detached child](temporal/outage-loses-detached-child.md) | open |

@@ -1,4 +1,4 @@
-# mark: open
+# mark: sometimes
 """Two parallel nodes of a subgraph each ask a person, who approves both at once, by their ids. The subgraph is a node with
 a retry policy. One node fails once, while the other is still looking something up. That one then takes its yes and orders
 tea. The guide says that the subgraph keeps the answers that `interrupt` has returned, so the person must not be asked

@@ -7,7 +7,7 @@ import queue
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
-from links import close, spawn
+from links import spawn
 from rig import *
 
 ROOTS, ONE_WAY = 2000, 0.1
@@ -29,7 +29,9 @@ def carry(source, target):
         for due, data in iter(under_way.get, None):
             time.sleep(max(due - time.monotonic(), 0))
             target.sendall(data)
-    close(source, target)
+    for end in source, target:
+        with contextlib.suppress(OSError):
+            end.shutdown(socket.SHUT_RDWR)
 
 
 def tunnel(near):
