@@ -150,11 +150,11 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [An idle group repairs a loss in the store only once every group answers](archive/idle-group-waits-to-repair.md) | open |
 | [A root whose revoke was kept acts after a second restart](archive/kept-revoke-loses-race-after-restart.md) | open |
 | [A root goes on acting during the wait for the archive, after its revoke was kept](archive/kept-revokes-root-acts-on-old-view.md) | open |
-| [An operator's key can still vouch after its revoke was kept](archive/key-vouches-after-its-kept-revoke.md) | open |
 | [Beside a shard that is down, the revoke command sends only 64 roots of a shard in each 10 s of its wait](archive/revoke-one-by-one-stops-at-64-roots.md) | open |
 | [A shard that is down sometimes still keeps the revoke command from sending the other shards' roots](archive/uncertain-revoke-is-not-sent-one-by-one.md) | open |
 | [With the store down, a stop with an abandoned permit stayed pending and named no wait](archive/abandoned-stop-stays-pending.md) | fixed in part |
 | [An acknowledged stop was answered as forced once its root was archived or restored](archive/acknowledged-stop-turns-forced.md) | fixed in part |
+| [An operator's key can still vouch after its revoke was kept](archive/key-vouches-after-its-kept-revoke.md) | fixed in part |
 | [A member that stayed up, and lagged, let two rolled-back members skip the check](archive/lagging-member-clears-rollback.md) | fixed in part |
 | [A root acts after the wait for the archive, although its revoke came during the wait](archive/no-revoke-while-store-is-down.md) | fixed in part |
 | [A revoke that was sent during a wait for the archive cannot be repeated with another key](archive/other-key-cannot-repeat-unseen-revoke.md) | fixed in part |
@@ -542,6 +542,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A distrusted key of a lost cluster came back into trust.json](operating/earlier-key-returns-to-trust-file.md) | fixed |
 | [An edge that was removed and added again kept its old port and services](operating/edge-added-again-keeps-old-settings.md) | fixed |
 | [An edge with a certificate of its own passed for silent](operating/edge-with-own-certificate-passes-for-silent.md) | fixed |
+| [The comment on `ended` promised that a carrier makes no new effect](operating/ended-promised-a-fence.md) | fixed |
 | [`incident show` exited 0 while an effect could still land](operating/incident-show-exits-0-while-pending.md) | fixed |
 | [The keeper overwrote the nodes' keys with those of an older backup](operating/keeper-overwrites-newer-keys.md) | fixed |
 | [A late attempt of SetService brought back a withdrawn scope](operating/late-service-set-widens-scope.md) | fixed |
@@ -937,6 +938,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Repair passes over a spare on whose disk the replica fits](replication/small-spare-is-never-used.md) | fixed |
 | [A sink with no replica refused its own disk after a swap was undone](replication/spare-refuses-own-disk-after-swap.md) | fixed |
 | [An old disk joined on a stale keepsake](replication/stale-keepsake-lets-old-disk-join.md) | fixed |
+| [`status` advised a `node remove` that was refused](replication/status-advises-refused-removal.md) | fixed |
 | [Swapped nodes passed for a repeat if the first had once been a member](replication/swapped-move-from-former-member.md) | fixed |
 | [The scrubber stopped a group whose three stores had decayed](replication/three-decays-stop-group.md) | fixed |
 | [A bad sector on one member and an empty disk on another stop the group](replication/unread-segment-and-empty-disk-wait.md) | fixed |
