@@ -55,9 +55,11 @@ setup:
 
 # These compare the times of two revokes, so they do not share the cores with the other packages' builds.
 TIMED := ^(TestEveryAdapterInEverySituation|TestAnSDKsResultThatHidesIts202|TestTheJudgeFindsPlantedFaults)$$
+# These start first, in case few packages run at once.
+LONGEST := ./test/integration/rolling ./test/integration/hostile ./test/integration/console ./test/integration/release
 integration: setup
 	go test -tags integration -timeout 30m -run '$(TIMED)' ./test/integration/hostile
-	go test -tags integration -timeout 30m -skip '$(TIMED)' ./test/integration/...
+	go test -tags integration -timeout 30m -skip '$(TIMED)' $(LONGEST) ./test/integration/...
 	go -C test/integration/temporal test -tags integration -timeout 30m ./...
 
 # The known issues' scripts, which are expected to fail.

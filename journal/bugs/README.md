@@ -1114,6 +1114,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [Some fixes of 0.7.0 left weaker tests](tests/fixes-left-weaker-tests.md) | fixed in part |
+| [Nineteen packages started at once, and a lone call got `OVERLOADED`](tests/integration-packages-start-at-once.md) | fixed in part |
 | [The race stage did not check real nodes and edges](tests/race-stage-skips-the-nodes.md) | fixed in part |
 | [Two tests were eased after a failure](tests/tests-that-were-eased.md) | fixed in part |
 | [The simulator's audit insisted on an effect from a carrier that was sealed meanwhile](tests/audit-insists-on-sealed-carrier.md) | fixed |
