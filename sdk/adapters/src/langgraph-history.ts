@@ -22,6 +22,12 @@ export function hasUpdate(input: unknown, pendingWrites: [string, string, unknow
   return isStored || (isCommand(input) && Object.keys(input.update ?? {}).length > 0);
 }
 
+/** Returns whether this input is a Command whose answers name their interrupts, as LangGraph tells that. */
+export function answersById(input: unknown): boolean {
+  const ids = isCommand(input) && typeof input.resume === "object" ? Object.keys(input.resume ?? {}) : [];
+  return ids.length > 0 && ids.every((id) => /^[0-9a-f]{32}$/.test(id));
+}
+
 export function idsOf({ tasks }: StateSnapshot, step: number): Map<string, string> {
   return new Map(tasks.map(({ id, name, path }) => [positionOf(step, name, path), id]));
 }

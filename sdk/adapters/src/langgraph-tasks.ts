@@ -14,7 +14,16 @@ import { ToolNode } from "@langchain/langgraph/prebuilt";
 import { Pregel } from "@langchain/langgraph/pregel";
 import { ambient, current, maxHeldBack, RootfenceError, type Work } from "rootfence";
 import { Calls } from "./langgraph-calls.js";
-import { firstIds, hasUpdate, idsOf, idsToRepeat, isEdit, nextStep, positionOf } from "./langgraph-history.js";
+import {
+  answersById,
+  firstIds,
+  hasUpdate,
+  idsOf,
+  idsToRepeat,
+  isEdit,
+  nextStep,
+  positionOf,
+} from "./langgraph-history.js";
 import { editingAs, isEditedAs, marking, markOf, withoutPendingAnswer } from "./langgraph-marks.js";
 import { maxGap, type Slot, Slots, snapshot } from "./langgraph-slots.js";
 import { Wrappers } from "./langgraph-wrappers.js";
@@ -200,7 +209,10 @@ export class Graph {
     const holdsRun = isReadable && !parent;
     const mark = { graph: graph.#slot ? [owner, first] : ["top", 0] };
     const given = graph.#saver as BaseCheckpointSaver;
-    const saver = graph.isSaved && { __pregel_checkpointer: marking(given, mark) };
+    // A stored answer without an id is older than answers by id, and the question after theirs would get it.
+    const saver = graph.isSaved && {
+      __pregel_checkpointer: marking(answersById(input) ? withoutPendingAnswer(given) : given, mark),
+    };
     const scratchpad = parent && { __pregel_scratchpad: { ...__pregel_scratchpad, subgraphCounter } };
     // Its tasks have saved the answers that they took. If those came again, the next questions would get them.
     const retry = isRetried && {

@@ -22,6 +22,7 @@ var keyCases = []keyCase{
 	{driver: "js/keys.js openai-crowd", teas: 48, whole: true},
 	{driver: "js/keys.js openai-restored-in-its-run", teas: 1},
 	{driver: "js/keys.js openai-handed-back", teas: 1, unfinished: "desk", whole: true},
+	{driver: "js/keys.js answers-without-and-with-ids", teas: 6},
 	{driver: "js/keys.js ai-approved", teas: 2, whole: true},
 	{driver: "js/keys.js ai-approved-and-resumed", teas: 2},
 	{driver: "js/keys.js retried-subgraph-asks", teas: 12},

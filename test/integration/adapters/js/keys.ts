@@ -83,7 +83,7 @@ async function approved(resumes: boolean) {
 }
 
 /** The person approves a draft, which is ordered once, and refuses to pay. The subgraph fails once on the way. */
-async function questions(byId: boolean, isNested: boolean, fails: string): Promise<string[]> {
+async function questions(byId: boolean | "but first", isNested: boolean, fails: string): Promise<string[]> {
   const asked: string[] = [];
   const failures = new Set([fails]);
   const reach = (place: string) => {
@@ -114,7 +114,8 @@ async function questions(byId: boolean, isNested: boolean, fails: string): Promi
   while (isInterrupted<string>(state)) {
     const [{ id = "", value = "" }] = state.__interrupt__;
     asked.push(value);
-    state = await graph.invoke(new Command({ resume: byId ? { [id]: answers[value] } : answers[value] }), config);
+    const hasId = byId === "but first" ? asked.length > 1 : byId;
+    state = await graph.invoke(new Command({ resume: hasId ? { [id]: answers[value] } : answers[value] }), config);
   }
   assert.equal(failures.size, 0);
   return asked;
@@ -182,6 +183,15 @@ const cases: Record<string, () => Promise<unknown>> = {
             const again = fails === "before" ? ["draft"] : [];
             assert.deepEqual(await questions(byId, isNested, fails), [...again, "draft", "pay", "tip"]);
           }
+    }),
+
+  "answers-without-and-with-ids": () =>
+    inRun(async () => {
+      for (const isNested of [true, false])
+        for (const fails of ["between", "later", "before"]) {
+          const again = fails === "before" ? ["draft"] : [];
+          assert.deepEqual(await questions("but first", isNested, fails), [...again, "draft", "pay", "tip"]);
+        }
     }),
 
   async "graph-in-a-job"() {
