@@ -27,6 +27,7 @@ var keyCases = []keyCase{
 	{driver: "js/keys.js ai-approved-and-resumed", teas: 2},
 	{driver: "js/keys.js retried-subgraph-asks", teas: 12},
 	{driver: "py/keys.py retried_subgraph_asks", teas: 12},
+	{driver: "py/keys.py answers_with_and_without_ids", teas: 64},
 	{driver: "py/keys.py eager_retries", teas: 5, whole: true},
 	{driver: "py/keys.py forwarded_headers", teas: 2, whole: true},
 	{driver: "py/keys.py calls_itself", teas: 2, whole: true},

@@ -17,11 +17,12 @@ from langchain_core.runnables import RunnableConfig
 from langchain_core.runnables.config import var_child_runnable_config
 from langchain_core.tools import BaseTool
 from langgraph._internal._config import ensure_config, recast_checkpoint_ns
+from langgraph._internal._constants import NULL_TASK_ID, RESUME
 from langgraph.func import _TaskFunction
 from langgraph.prebuilt import ToolNode
 from langgraph.pregel import Pregel
 from langgraph.pregel._loop import PregelLoop
-from langgraph.types import StateSnapshot
+from langgraph.types import Command, StateSnapshot
 
 from ._ambient import current, entered_work, locators
 from ._branch import MAX_HELD_BACK, Branch
@@ -209,6 +210,7 @@ class Graph:
             settings[_RESUMING] = True
             # Its tasks have saved the answers that they took. If those came again, the next questions would get them.
             settings[_RESUME_MAP] = {}
+            settings[_SCRATCHPAD] = dataclasses.replace(settings[_SCRATCHPAD], get_null_resume=lambda _=False: None)
         self.slot = slot
         self.slots.append(slot)
         self._is_edited |= slot.first != slot.number
@@ -445,6 +447,10 @@ async def _astream(
 def _first(self: PregelLoop, **options: Any) -> Any:
     if graph := self.config.get("configurable", {}).get(_GRAPH):
         mark(self.checkpoint, "graph", *((graph.slot.owner, graph.slot.first) if graph.slot else ("top", 0)))
+        if isinstance(self.input, Command) and self.input.resume is not None:
+            # LangGraph leaves an earlier answer without an id stored, and would give it to the next question.
+            writes = self.checkpoint_pending_writes
+            self.checkpoint_pending_writes = [write for write in writes if write[:2] != (NULL_TASK_ID, RESUME)]
     return _plain["_first"](self, **options)
 
 

@@ -1,5 +1,6 @@
 """Uses in which two orders could get one key, one order two keys, or a carrier its finish too early."""
 
+import asyncio
 import itertools
 import os
 import sys
@@ -168,8 +169,60 @@ def retried_subgraph_asks() -> None:
 
     with run:
         for by_id, is_nested, fails in itertools.product((True, False), (True, False), ("between", "later", "before")):
-            again = ["draft"] if by_id and fails == "before" else []
+            again = ["draft"] if fails == "before" else []
             TestCase().assertEqual(questions(by_id, is_nested, fails), [*again, "draft", "pay", "tip"])
+
+
+def answers_with_and_without_ids() -> None:
+    """A subgraph fails once before a question. Each question gets its own answer, whichever answers have an id."""
+    from langchain_core.runnables import RunnableConfig
+    from langgraph.checkpoint.memory import InMemorySaver
+    from langgraph.graph import START, MessagesState, StateGraph
+    from langgraph.types import Command, RetryPolicy, interrupt
+
+    from rootfence.langgraph import fenced_node
+
+    def play(is_async: bool, is_nested: bool, fails: str, *by_id: bool) -> None:
+        asked: list[str] = []
+        failures = {fails}
+
+        def ask(question: str) -> None:
+            if question in asked and question in failures:
+                failures.clear()
+                raise ConnectionError(question)
+            TestCase().assertEqual(interrupt(question), f"answer to {question}")
+
+        def draft(state: MessagesState) -> None:
+            ask("draft")
+
+        def pay(state: MessagesState) -> None:
+            ask("pay")
+            order("tea")
+
+        nodes = StateGraph(MessagesState).add_sequence([fenced_node(draft), fenced_node(pay)])
+        inner = nodes.add_edge(START, "draft").compile()
+        if is_nested:
+            inner = StateGraph(MessagesState).add_node("inner", inner).add_edge(START, "inner").compile()
+        outer = StateGraph(MessagesState).add_node("shop", inner, retry_policy=RetryPolicy(0.01, jitter=False))
+        graph = outer.add_edge(START, "shop").compile(InMemorySaver())
+        config: RunnableConfig = {"configurable": {"thread_id": str((is_async, is_nested, fails, by_id))}}
+
+        def invoke(given: Any) -> Any:
+            return asyncio.run(graph.ainvoke(given, config)) if is_async else graph.invoke(given, config)
+
+        state = invoke(MessagesState(messages=[]))
+        for has_id in by_id:
+            (waiting,) = state["__interrupt__"]
+            asked.append(waiting.value)
+            answer = f"answer to {waiting.value}"
+            state = invoke(Command(resume={waiting.id: answer} if has_id else answer))
+        assert "__interrupt__" not in state
+        TestCase().assertEqual(asked, ["draft", fails, "pay"])
+
+    both = (True, False)
+    with run:
+        for choices in itertools.product(both, both, ("draft", "pay"), both, both, both):
+            play(*choices)
 
 
 globals()[sys.argv[1]]()
