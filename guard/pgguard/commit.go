@@ -1,6 +1,7 @@
 package pgguard
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -83,19 +84,12 @@ func progressOf(attempt string) uint64 { return lockOf(attempt) >> 32 }
 func (db *DB) commit(ctx context.Context, conn *pgconn.PgConn, attempt guard.Attempt, result guard.Result) error {
 	ctx, stop := db.whileCommitting(ctx, attempt.ID)
 	defer stop()
+	// Release 0.6.0 prunes by the column service, so the column must name the service that can see the permit.
+	issuer, _ := issuerOf(attempt.ID)
 	return commitDurably(ctx, conn, fmt.Sprintf(recordAndCommit, textLiteral(db.session.role),
-		textLiteral(attempt.ID), textLiteral(db.ownerOf(attempt)), textLiteral(timelineOf(attempt.VoidScope)),
+		textLiteral(attempt.ID), textLiteral(cmp.Or(issuer, db.service)), textLiteral(timelineOf(attempt.VoidScope)),
 		bytesLiteral([]byte(result.ExternalRef)), bytesLiteral(result.Body),
 		lockOf(attempt.ID), progressOf(attempt.ID)))
-}
-
-// ownerOf returns the service that may prune the attempt's row. A caller may give the transaction to another service's
-// guard, and only that service can tell whether the permit is still open.
-func (db *DB) ownerOf(attempt guard.Attempt) string {
-	if attempt.Service == "" { // A caller has made it without a guard.
-		return db.service
-	}
-	return db.cluster + "/" + attempt.Service
 }
 
 // whileCommitting returns the context for a COMMIT. It lasts for finishTimeout, and for as long again whenever the

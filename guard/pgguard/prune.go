@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,8 +14,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/guard"
-	"github.com/rootfence/rootfence/ident"
 )
 
 const (
@@ -35,22 +34,27 @@ func (db *DB) keepPruning(ctx context.Context) {
 	}
 }
 
-// Prune deletes the service's committed rows whose permits have settled, and returns how many.
+// Prune deletes the committed rows of the attempts that the service admitted and has settled, and returns how many.
 // Open has it called every minute.
+//
+// Only the service that admitted an attempt can list its permit, and any DB may have written its row.
+// So the attempt's id decides whose row it is.
 //
 // Age is no proof that a row is not needed. A void row is kept for ever, since
 // nothing bounds how long its holder sleeps.
 func (db *DB) Prune(ctx context.Context) (deleted int64, err error) {
-	for after := ""; ; {
+	// The ids of one service are a range of the primary key, so the rows of other services are not read.
+	stem := strings.Replace(db.service, "/", "-", 1)
+	for after, end := stem+".", stem+"/"; ; {
 		// Rows are read before permits: a row's permit was opened earlier, so if it is not listed it has settled.
 		ids, err := db.strings(ctx, `SELECT id FROM rootfence.attempts_v1
-			WHERE id > $1 AND service = $2 AND committed ORDER BY id LIMIT $3`, after, db.service, pruneBatch)
+			WHERE id > $1 AND id < $2 AND committed ORDER BY id LIMIT $3`, after, end, pruneBatch)
 		if err != nil || len(ids) == 0 {
 			return deleted, err
 		}
 		last := len(ids) < pruneBatch
 		after = ids[len(ids)-1]
-		mayBeOpen, err := openAttempts(ctx, db.sink)
+		mayBeOpen, err := db.openAttempts(ctx)
 		if err != nil {
 			return deleted, err
 		}
@@ -79,11 +83,11 @@ func (db *DB) strings(ctx context.Context, query string, args ...any) (values []
 	return values, nil
 }
 
-// openAttempts returns a test for the attempts that the sink has listed, or whose partitions it did not know of.
-func openAttempts(ctx context.Context, sink guard.Sink) (mayBeOpen func(id string) bool, err error) {
+// openAttempts returns a test for the attempts that the sink has listed, or that its list does not cover.
+func (db *DB) openAttempts(ctx context.Context) (mayBeOpen func(id string) bool, err error) {
 	open, known := map[string]bool{}, math.MaxInt
 	for pageToken := ""; ; {
-		page, err := sink.ListPermits(ctx, &apiv1.ListPermitsRequest{PageToken: pageToken})
+		page, err := db.sink.ListPermits(ctx, &apiv1.ListPermitsRequest{PageToken: pageToken})
 		if err != nil {
 			return nil, err
 		}
@@ -99,14 +103,24 @@ func openAttempts(ctx context.Context, sink guard.Sink) (mayBeOpen func(id strin
 		}
 		pageToken = page.NextPageToken
 		if pageToken == "" {
-			return func(id string) bool { return open[id] || partitionOf(id) >= known }, nil
+			return func(id string) bool {
+				issuer, partition := issuerOf(id)
+				return open[id] || issuer != db.service || partition >= known
+			}, nil
 		}
 	}
 }
 
-// partitionOf returns the N of an attempt's id, "CLUSTER-SERVICE.N-NUMBER". It is 0 for an id that no sink has given.
-func partitionOf(id string) int {
-	partition, _, _ := ident.ParseAcceptanceID(id)
-	n, _ := strconv.Atoi(partition[strings.LastIndexByte(partition, '.')+1:])
-	return n
+// attemptID matches "CLUSTER-SERVICE.N-NUMBER". A cluster's id is hexadecimal, and a service's name may have hyphens.
+var attemptID = regexp.MustCompile(`^([^-]+)-(.+)\.(\d{1,9})-\d+$`)
+
+// issuerOf returns the "CLUSTER/SERVICE" and the partition that admitted an attempt.
+// The issuer is empty for an id that no sink has given.
+func issuerOf(id string) (issuer string, partition int) {
+	parts := attemptID.FindStringSubmatch(id)
+	if parts == nil {
+		return "", 0
+	}
+	partition, _ = strconv.Atoi(parts[3])
+	return parts[1] + "/" + parts[2], partition
 }

@@ -1,13 +1,15 @@
 # mark: fixed
 """A committed transaction must be in the ledger.
 
-Two services share a database. A transaction from the DB of `mail` runs under the guard of `billing`, and its process dies
-after the COMMIT. The DB of `mail` then prunes, and the root is revoked. With --control the transaction is billing's own.
+Two clusters share a database. Transactions from other DBs run under the guard of west's `billing`, and each process dies
+after its COMMIT. Every other service then prunes, and the root is revoked. With --control each DB is the guard's own.
 """
 
+import contextlib
 import subprocess
 
 from dbrig import CONTROL, Broken, run
+from earlier import checkout_of_0_6_0
 
 from patience import PATIENCE
 
@@ -39,49 +41,79 @@ func main() {
 	ctx := context.Background()
 	pool := must(pgxpool.New(ctx, os.Getenv("DATABASE_URL")))
 	must(0, pgguard.Migrate(ctx, pool))
-	open := func(service string) *pgguard.DB {
-		config := client.Config{URLs: strings.Split(os.Getenv("URLS"), ","), Key: os.Getenv("KEY_" + service)}
-		return must(pgguard.Open(ctx, pool, must(client.New(ctx, config)), service))
+	connect := func(name string) *client.Client { // The name is CLUSTER_SERVICE.
+		config := client.Config{URLs: strings.Split(os.Getenv("URLS_"+name), ","), Key: os.Getenv("KEY_" + name)}
+		return must(client.New(ctx, config))
 	}
-	billing := open("billing")
-	if os.Args[1] == "resolve" {
+	open := func(name string) *pgguard.DB {
+		return must(pgguard.Open(ctx, pool, connect(name), name[strings.Index(name, "_")+1:]))
+	}
+	switch os.Args[1] {
+	case "resolve":
+		open(os.Args[2])
 		time.Sleep(time.Hour)
+	case "prune":
+		for _, name := range os.Args[2:] {
+			must(open(name).Prune(ctx))
+		}
+		return
 	}
-	mail := open("mail")
-	db := map[string]*pgguard.DB{"billing": billing, "mail": mail}[os.Args[1]]
-	tx := db.Transaction(pgx.TxOptions{}, func(ctx context.Context, tx pgx.Tx) (guard.Result, error) {
+	tx := open(os.Args[2]).Transaction(pgx.TxOptions{}, func(ctx context.Context, tx pgx.Tx) (guard.Result, error) {
 		_, err := tx.Exec(ctx, "INSERT INTO done VALUES ('acme')")
 		return guard.Result{}, err
 	})
 	dying := func(ctx context.Context, attempt guard.Attempt, payload []byte) (guard.Result, error) {
+		if os.Args[5] == "id" { // As in a backend that is sent the id.
+			attempt = guard.Attempt{ID: attempt.ID}
+		}
 		must(tx.Act(ctx, attempt, payload))
-		must(mail.Prune(ctx))
 		os.Exit(0)
 		panic("not reached")
 	}
-	must(billing.Guard().Do(ctx, guard.Effect{Token: os.Args[2], Key: "charge"}.For(tx), guard.Func(dying)))
+	must(open(os.Args[3]).Guard().Do(ctx, guard.Effect{Token: os.Args[4], Key: "charge"}.For(tx), guard.Func(dying)))
 }
 """
 
 
 def scene(rig):
-    program, pg = rig.build("service", SOURCE), rig.postgres()
-    rig.cluster("--services", "billing,mail", "--partitions", "1", "--shards", "2")
-    rig.env["URLS"] = ",".join(n["url"] for n in rig.nodes)
-    for service in "billing", "mail":
-        rig.env["KEY_" + service] = rig.cli("key", "create", service, "--role", "service:" + service).split()[-1]
+    new, pg = rig.build("service", SOURCE), rig.postgres()
+    with contextlib.chdir(checkout_of_0_6_0(rig)):
+        old = rig.build("old", SOURCE)
+    for name in "east", "west":
+        rig.cluster("--services", "billing,mail", "--partitions", "1", "--shards", "1", name=name)
+        for service in "billing", "mail":
+            rig.env[f"URLS_{name}_{service}"] = ",".join(n["url"] for n in rig.nodes)
+            key = rig.cli("key", "create", service, "--role", "service:" + service)
+            rig.env[f"KEY_{name}_{service}"] = key.split()[-1]
+
+    def call(*argv):
+        done = subprocess.run(argv, capture_output=True, text=True, env=rig.env, timeout=PATIENCE)
+        if done.returncode:
+            raise Broken(f"{argv[1]}: {done.stderr[-400:]}")
+
+    # Each root has its holder, the DB of its transaction, what the transaction is given, and its pruner.
+    roots = {
+        "other-service": (new, "west_mail", "attempt", new),
+        "other-cluster": (new, "east_billing", "attempt", new),
+        "namesake": (new, "east_mail", "attempt", new),
+        "only-the-id": (new, "west_mail", "id", new),
+        "old-pruner": (new, "east_mail", "id", old),
+        "old-holder": (old, "west_mail", "attempt", new),  # It is last, since 0.6.0 prunes the row that it wrote.
+    }
     pg.sql("CREATE TABLE done (customer text)")
-    root = rig.cli("root", "create", "run", "--service", "billing")
-    token = rig.cli("spawn", "agent", "--service", "billing", "--token", root)
-    argv = [program, "billing" if CONTROL else "mail", token]
-    done = subprocess.run(argv, capture_output=True, text=True, env=rig.env, timeout=PATIENCE)
-    if done.returncode or pg.sql("SELECT customer FROM done") != "acme":
-        raise Broken("the transaction did not commit: " + done.stderr[-400:])
-    rig.launch([program, "resolve"], "resolver")
-    if not rig.revoke("run", PATIENCE):
-        raise Broken("the revoke was not acknowledged")
-    outcomes = [row["outcome"] for row in rig.ledger("run")]
-    return outcomes != ["committed"], f"the transaction has committed, and the ledger has {outcomes}"
+    for name, (holder, db, given, pruner) in roots.items():
+        root = rig.cli("root", "create", name, "--service", "billing")
+        token = rig.cli("spawn", "agent", "--service", "billing", "--token", root)
+        call(holder, "act", "west_billing" if CONTROL else db, "west_billing", token, given)
+        call(pruner, "prune", "east_billing", "east_mail", "west_mail")
+    if pg.sql("SELECT count(*) FROM done") != str(len(roots)):
+        raise Broken("a transaction did not commit")
+    rig.launch([new, "resolve", "west_billing"], "resolver")
+    for name in roots:
+        if not rig.revoke(name, PATIENCE):
+            raise Broken(f"the revoke of {name} was not acknowledged")
+    wrong = [name for name in roots if [row["outcome"] for row in rig.ledger(name)] != ["committed"]]
+    return bool(wrong), f"every transaction has committed, and these ledgers say otherwise: {wrong}"
 
 
 run(scene)

@@ -282,7 +282,8 @@ func TestPruningKeepsEveryRowThatCanStillDecide(t *testing.T) {
 	r.Must(err)
 	r.pg.Exec(
 		"INSERT INTO rootfence.attempts_v1 (id, service, committed) " +
-			"SELECT n, service, true FROM rootfence.attempts_v1, generate_series(1, 25000) n WHERE committed",
+			"SELECT id || 100000 + n, service, true " +
+			"FROM rootfence.attempts_v1, generate_series(1, 25000) n WHERE committed",
 	)
 	r.Must(r.act(r.openService(r.pg.Pool, "other"), "another service's", note("other")))
 	wake := r.hold(db, "asleep", note("asleep"))
@@ -294,6 +295,12 @@ func TestPruningKeepsEveryRowThatCanStillDecide(t *testing.T) {
 		unknown := strings.Replace(a.ID, service+".", service+".10", 1)
 		r.Must(r.act(db, unknown, note("of a new partition")))
 		defer r.pg.Exec("DELETE FROM rootfence.attempts_v1 WHERE id = $1", unknown)
+		// The sink does not list these either: their services have names that begin with its own.
+		for _, longer := range []string{service + "-eu.", service + ".0-eu."} {
+			foreign := strings.Replace(a.ID, service+".", longer, 1)
+			r.Must(r.act(db, foreign, note("of "+longer)))
+			defer r.pg.Exec("DELETE FROM rootfence.attempts_v1 WHERE id = $1", foreign)
+		}
 		if deleted, err := db.Prune(ctx); err != nil || deleted != 25001 {
 			t.Errorf("deleted %d rows, want 25001: %v", deleted, err)
 		}
