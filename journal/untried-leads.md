@@ -82,6 +82,9 @@ Testers of release 0.7.0 read these in the code, or saw them once, and made no s
 
 These come from reading, unless they say otherwise.
 
+- After an answer without an id, `invoke(None)` gives that answer to a subgraph's next question. Plain LangGraph does the same, and a crash's recovery is the same call.
+- A repeated rehearsal was seen to accept a copy that lacked some objects. While the control group waits, `revoke A B --epoch 1` was seen to revoke A although B was unknown.
+- Of 250 random sequences of River's inserts, stops and rebinds, 34 acted twice. Nine were read, and were a known bug or acts under different roots.
 - After a kill and a restart with 40,000 roots, one authority node once never answered. Its log was lost, and 26 more restarts did not show it.
 - An agent's `Finish` may replace the reason of a kept revoke. A key whose revoke is kept may still pin request ids and read `status`.
 - An auditor's `revoke ROOT --dry-run` was seen to get `FORBIDDEN` in a directory with a revoke that was sent during a wait for the archive. Of two commands with one `--out`, one may remove the record that the other has resumed.

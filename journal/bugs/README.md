@@ -16,6 +16,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A job's retry doubles a write when its agent's parallel calls come in another order](adapters/parallel-tools-double-write-in-retry.md) | open |
 | [A resumed subgraph repeats its finished writes if its delegate has another name](adapters/renamed-delegate-restarts-subgraph.md) | open |
 | [A resumed task gets the saved result of another call if its caller had been retried](adapters/retried-callers-task-waits-and-resumes.md) | open |
+| [A retried node repeats the writes of the tasks of an entrypoint that it invokes](adapters/retried-node-repeats-entrypoints-tasks.md) | open |
 | [A retried node repeats the writes of a subgraph that has `checkpointer=True`](adapters/retried-node-repeats-subgraph-with-memory.md) | open |
 | [A retried subgraph asks a person again about an order that their first answer has placed](adapters/retried-subgraph-forgets-siblings-answer.md) | open |
 | [Jobs that BullMQ dropped as duplicates filled their root](adapters/dropped-duplicates-fill-root.md) | fixed in part |
@@ -36,6 +37,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Under createAgent's version v1, parallel sub-agents change carriers at a resumption](adapters/agent-v1-swaps-its-subgraphs-keys.md) | fixed |
 | [A stopped agent with a checkpointer of its own got a new carrier in a retry](adapters/agent-with-memory-escapes-stop.md) | fixed |
 | [In a job's retry, an agent's job got the carrier of a job with another id](adapters/agents-job-takes-other-jobs-carrier.md) | fixed |
+| [In TypeScript, an answer that a retry has hidden comes back for the next question, and the graph pays without asking](adapters/answer-that-retry-hid-approves-next-question.md) | fixed |
 | [A write in needsApproval went out again when the approval came](adapters/approval-hook-writes-twice.md) | fixed |
 | [An approved AI SDK run ends with REVOKED under a live root](adapters/approvals-check-meets-sealed-agent.md) | fixed |
 | [A delegate that is named after the job's attempt gets INVALID in the retry](adapters/attempts-delegate-is-refused.md) | fixed |
@@ -107,6 +109,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A retried subgraph takes a person's answer to one question for the next, and pays without asking](adapters/retried-subgraph-answers-second-question.md) | fixed |
 | [A subgraph's retry repeated the writes of its finished nodes](adapters/retried-subgraph-doubles-write.md) | fixed |
 | [A retried subgraph repeats a write that has a key of its own](adapters/retried-subgraph-forgets-write-with-own-key.md) | fixed |
+| [A retried Python subgraph drops a person's no, takes their earlier yes in its place, and pays](adapters/retried-subgraph-takes-earlier-yes.md) | fixed |
 | [A retried tool met its own sub-agent sealed](adapters/retried-tool-meets-sealed-sub-agent.md) | fixed |
 | [LangGraph's retry policy started a stopped agent under a new carrier](adapters/retry-policy-revives-stopped-agent.md) | fixed |
 | [An agent that other middleware sent back to its model was already finished](adapters/reviewed-agent-is-finished-too-soon.md) | fixed |
@@ -649,6 +652,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A duplicate whose scope forbids a unique job keeps it from later duplicates](postgres-and-river/forbidden-heir-loses-unique-job.md) | open |
 | [A unique River job that passes to a live duplicate completes without its follow-up](postgres-and-river/heir-loses-stopped-follow-up.md) | open |
 | [A unique job never passes to a duplicate beyond its 200th heir](postgres-and-river/late-duplicate-leaves-no-heir.md) | open |
+| [The table of attempts grows for ever if the admitting service has no DB](postgres-and-river/other-guards-rows-are-never-pruned.md) | open |
 | [An outage still loses the later follow-ups of a job that has acted](postgres-and-river/outage-times-out-follow-ups.md) | open |
 | [Behind PgBouncer, a stopped process holds up a revoke](postgres-and-river/pgbouncer-stopped-holder-holds-revoke.md) | open |
 | [A plugin that encrypts arguments made a repeated insert act twice](postgres-and-river/plugin-makes-repeated-insert-act-twice.md) | open |
