@@ -9,6 +9,8 @@ New testers then read each group of fixes and ran the same programs on 0.6.0 too
 |---|---|
 | A new mechanism for a hang gave a wrong answer | [Revokes that a node kept](bugs/archive/no-revoke-while-store-is-down.md) cut newer epochs. [A vouch that accepted a loss](bugs/replication/lost-node-and-lost-disk-have-no-way-out.md) left roots that could not be revoked |
 | A changed key, name or digest met the old one | [River's digest of arguments](bugs/postgres-and-river/plugin-makes-repeated-insert-act-twice.md) cancelled jobs that another release had begun |
+| A limit on a wait was moved | [A hold that lasted until the last kept cut](bugs/archive/new-revokes-prolong-wait-for-down-shard.md) could be prolonged for ever, and its bound brought part of the first bug back |
+| An input was hidden but stayed stored | [A person's answer that a retry did not see](bugs/adapters/answer-that-retry-hid-approves-next-question.md) approved a later question |
 | A new refusal met a valid use | [A mask for tokens](bugs/operating/plain-name-is-taken-for-token.md) took host names |
 | A new rule began before its remedy existed | [Jobs were no longer polled](bugs/proxy/upgrade-strands-allowed-job.md) before the cluster's version allowed the flag for them |
 | A retry's intent was guessed from its input | [A job's retry resumed its thread's turn](bugs/adapters/retried-job-repeats-agent.md), so polls got old answers and streams got nothing. It was undone |

@@ -153,12 +153,14 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [An idle group repairs a loss in the store only once every group answers](archive/idle-group-waits-to-repair.md) | open |
 | [A root whose revoke was kept acts after a second restart](archive/kept-revoke-loses-race-after-restart.md) | open |
 | [A root goes on acting during the wait for the archive, after its revoke was kept](archive/kept-revokes-root-acts-on-old-view.md) | open |
+| [Roots act before their kept revokes if many of those were sent just after the store's return](archive/late-kept-revokes-outlast-the-hold.md) | open |
 | [Beside a shard that is down, the revoke command sends only 64 roots of a shard in each 10 s of its wait](archive/revoke-one-by-one-stops-at-64-roots.md) | open |
 | [A shard that is down sometimes still keeps the revoke command from sending the other shards' roots](archive/uncertain-revoke-is-not-sent-one-by-one.md) | open |
 | [With the store down, a stop with an abandoned permit stayed pending and named no wait](archive/abandoned-stop-stays-pending.md) | fixed in part |
 | [An acknowledged stop was answered as forced once its root was archived or restored](archive/acknowledged-stop-turns-forced.md) | fixed in part |
 | [An operator's key can still vouch after its revoke was kept](archive/key-vouches-after-its-kept-revoke.md) | fixed in part |
 | [A member that stayed up, and lagged, let two rolled-back members skip the check](archive/lagging-member-clears-rollback.md) | fixed in part |
+| [Roots act before their kept revokes when many were kept, although no shard is down](archive/many-kept-revokes-outlast-the-hold.md) | fixed in part |
 | [A root acts after the wait for the archive, although its revoke came during the wait](archive/no-revoke-while-store-is-down.md) | fixed in part |
 | [A revoke that was sent during a wait for the archive cannot be repeated with another key](archive/other-key-cannot-repeat-unseen-revoke.md) | fixed in part |
 | [A restore lacked amendments from before the time that it called known](archive/restore-lacks-known-amendment.md) | fixed in part |
@@ -212,7 +214,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Losing generation.json ended the archive](archive/lost-claim-ends-archive.md) | fixed |
 | [After a change of leader, a pack that the store lost was not uploaded again](archive/lost-pack-after-restart.md) | fixed |
 | [`status` said that a restore point had been read back, after its store had gone](archive/lost-point-called-whole.md) | fixed |
-| [Roots act before their kept revokes when many were kept, although no shard is down](archive/many-kept-revokes-outlast-the-hold.md) | fixed |
 | [The folder keeps a revoke that took nothing, and forgets one that took an epoch](archive/misspelt-unseen-revoke-stays-in-folder.md) | fixed |
 | [A moved archive was called sound before it had the last packs](archive/move-called-sound-too-early.md) | fixed |
 | [The note of an archive's move refused good restores](archive/move-note-refused-good-restores.md) | fixed |

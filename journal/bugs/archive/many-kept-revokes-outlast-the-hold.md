@@ -1,6 +1,6 @@
 # Roots act before their kept revokes when many were kept, although no shard is down
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** a tester of the core. The authority restarted while the archive's store was down, and kept the revokes of 2,000 roots of one shard, one call for each. Its nodes were 200 ms apart. When the store came back, the last roots that were revoked all committed payments.
 Every node was up, and no leader changed. docs/archive.md says that shards hold their roots back until the kept cuts are made, unless a shard is down or its leader has restarted. The revokes had got `OUTCOME_UNKNOWN`, so no acknowledgement was false.
@@ -12,6 +12,8 @@ On a crowded machine with no delay on the links, 5,000 kept revokes in four shar
 Release 0.6.0 keeps no revoke, and promises none.
 
 **Fix.** Each cut that [was kept before the hold began](new-revokes-prolong-wait-for-down-shard.md) begins the 5 s anew when it is made, so the hold ends with the last cut, or after 5 s in which no shard has taken one.
+
+[Thousands that are kept after the store's return](late-kept-revokes-outlast-the-hold.md) can still outlast it.
 
 **Cost.** Every root waits until all kept cuts are made. In the case that took 16 s.
 

@@ -8,6 +8,6 @@ Status: fixed.
 
 0.6.0 does not have it. It came with the change that holds roots back until the last kept cut: with the build before that, the same case commits the payment after 5 s.
 
-**Fix.** Only the cuts that were in the list when the hold began put off its end. It costs nothing. I had made [the earlier fix](many-kept-revokes-outlast-the-hold.md) on the wrong guess that the list only shrinks once the store is back.
+**Fix.** Only the cuts that were in the list when the hold began put off its end. So [a flood of later revokes can outlast the hold](late-kept-revokes-outlast-the-hold.md), as it could before either fix. I had made [the earlier fix](many-kept-revokes-outlast-the-hold.md) on the wrong guess that the list only shrinks once the store is back.
 
 **Test.** `TestNewRevokesDoNotProlongTheWaitForAShardThatIsDown`. The case goes by the clock, so it is run by hand. [The case](../../../test/cases/disks/new-revokes-prolong-wait-for-down-shard.py).
