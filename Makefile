@@ -19,8 +19,8 @@ test:
 
 # In GOFLAGS, the flag also reaches the nodes and edges that the tests build. Those are slow, so few run at once.
 RACED_NODES ?= ./client ./guard ./internal/server/edge ./sinknode ./test/promises
-# The detector would sleep for a second at each exit, and map fresh pages for each large allocation.
-race: export GORACE = atexit_sleep_ms=0 clear_shadow_mmap_threshold=1073741824
+# The detector would sleep for a second at each exit.
+race: export GORACE = atexit_sleep_ms=0
 race:
 	go test -race -timeout 25m $(filter-out $(shell go list $(RACED_NODES)),$(shell go list ./...))
 	GOFLAGS="$$(go env GOFLAGS) -race" go test -p 2 -parallel 4 -timeout 25m $(RACED_NODES)

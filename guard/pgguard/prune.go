@@ -48,7 +48,8 @@ func (db *DB) Prune(ctx context.Context) (deleted int64, err error) {
 	for after, end := stem+".", stem+"/"; ; {
 		// Rows are read before permits: a row's permit was opened earlier, so if it is not listed it has settled.
 		ids, err := db.strings(ctx, `SELECT id FROM rootfence.attempts_v1
-			WHERE id > $1 AND id < $2 AND committed ORDER BY id LIMIT $3`, after, end, pruneBatch)
+			WHERE id COLLATE "C" > $1 AND id COLLATE "C" < $2 AND committed ORDER BY id COLLATE "C" LIMIT $3`,
+			after, end, pruneBatch)
 		if err != nil || len(ids) == 0 {
 			return deleted, err
 		}

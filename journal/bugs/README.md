@@ -700,6 +700,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A parent's stopped duplicate of a unique job swallows its next insert](postgres-and-river/stopped-heir-swallows-parents-insert.md) | fixed |
 | [A unique job spends a second on each stopped duplicate](postgres-and-river/stopped-heirs-delay-unique-job.md) | fixed |
 | [A suspension made a job with one attempt act twice](postgres-and-river/suspension-repeats-jobs-effect.md) | fixed |
+| [A table of attempts without `COLLATE "C"` is no longer pruned](postgres-and-river/table-without-collation-is-never-pruned.md) | fixed |
 | [Two promotions gave one identity](postgres-and-river/two-promotions-one-identity.md) | fixed |
 | [A unique job ran twice under one root](postgres-and-river/unique-job-runs-twice-under-one-root.md) | fixed |
 
