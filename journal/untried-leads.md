@@ -82,6 +82,7 @@ Testers of release 0.7.0 read these in the code, or saw them once, and made no s
 
 These come from reading, unless they say otherwise.
 
+- Of 4,800 random LangGraph graphs with questions, 229 took another question's answer, and were not reduced. Plain LangGraph does that about four times as often, but one such graph in TypeScript is right without the adapter.
 - After an answer without an id, `invoke(None)` gives that answer to a subgraph's next question. Plain LangGraph does the same, and a crash's recovery is the same call.
 - A repeated rehearsal was seen to accept a copy that lacked some objects. While the control group waits, `revoke A B --epoch 1` was seen to revoke A although B was unknown.
 - Of 250 random sequences of River's inserts, stops and rebinds, 34 acted twice. Nine were read, and were a known bug or acts under different roots.

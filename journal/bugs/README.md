@@ -18,6 +18,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A resumed task gets the saved result of another call if its caller had been retried](adapters/retried-callers-task-waits-and-resumes.md) | open |
 | [A retried node repeats the writes of the tasks of an entrypoint that it invokes](adapters/retried-node-repeats-entrypoints-tasks.md) | open |
 | [A retried node repeats the writes of a subgraph that has `checkpointer=True`](adapters/retried-node-repeats-subgraph-with-memory.md) | open |
+| [A retried subgraph drops each of a person's answers, and asks the same question for ever](adapters/retried-subgraph-asks-for-ever.md) | open |
 | [A retried subgraph asks a person again about an order that their first answer has placed](adapters/retried-subgraph-forgets-siblings-answer.md) | open |
 | [Jobs that BullMQ dropped as duplicates filled their root](adapters/dropped-duplicates-fill-root.md) | fixed in part |
 | [After an edit of the state, a node's corrected job got KEY_REUSED](adapters/edited-nodes-job-cannot-write.md) | fixed in part |
