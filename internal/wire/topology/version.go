@@ -16,13 +16,14 @@ const (
 	FifthVersion
 	SixthVersion
 	SeventhVersion
+	EighthVersion
 )
 
 const (
 	// LowestVersion is the oldest that this program serves at. A group with older data rises to it before it serves.
 	LowestVersion = FifthVersion
 	// HighestVersion is the newest that this program knows.
-	HighestVersion = SeventhVersion
+	HighestVersion = EighthVersion
 )
 
 // ClusterVersion returns the version that every member is known to run, and that groups rise to.
