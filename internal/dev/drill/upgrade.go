@@ -15,6 +15,9 @@ import (
 
 const upgradePoll = 100 * time.Millisecond
 
+// staysAtRelease reports a cluster of another release that is not upgraded. That release may know no edges or archive.
+func (o *Options) staysAtRelease() bool { return o.Program != "" && o.UpgradeAt == 0 }
+
 // upgrade does what the manual tells an operator to: it restarts each node with the new program once that is safe,
 // and waits for the version to rise. The record gets no fault, so no wait or failure is excused by it.
 func (r *run) upgrade(ctx context.Context) {
@@ -24,10 +27,7 @@ func (r *run) upgrade(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, r.rec.End-r.rec.Now())
 	defer cancel()
 	from := max(topology.LowestVersion, topology.Version(r.client.Map().ClusterVersion))
-	err := r.restartNodes(ctx)
-	if err == nil {
-		err = r.await(ctx, func() error { return r.versionHasRisen(ctx) })
-	}
+	err := r.upgradeProcesses(ctx)
 	if err != nil {
 		r.rec.Complaints.Add(record.Progress, "the upgrade did not end in timed traffic", err.Error)
 		return
@@ -41,6 +41,21 @@ func (r *run) upgrade(ctx context.Context) {
 	if err := r.restartNodes(ctx); err != nil && ctx.Err() == nil {
 		r.rec.Complaints.Add(record.Progress, "the nodes could not be restarted after the upgrade", err.Error)
 	}
+}
+
+// upgradeProcesses begins with the first half of the edges. The others stay at the old release, so that edges of both
+// releases serve nodes of both, and go on doing so once the version has risen.
+func (r *run) upgradeProcesses(ctx context.Context) error {
+	for _, edge := range r.file.Edges[:len(r.file.Edges)/2] {
+		r.Log.Info("restarting with this program", "edge", edge.Name)
+		if err := r.local.Upgrade(edge.Name); err != nil {
+			return err
+		}
+	}
+	if err := r.restartNodes(ctx); err != nil {
+		return err
+	}
+	return r.await(ctx, func() error { return r.versionHasRisen(ctx) })
 }
 
 // restartNodes starts with the authority if the seed is odd, and otherwise ends with it.

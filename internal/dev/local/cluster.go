@@ -246,7 +246,7 @@ func (c *Cluster) Restart(name string) error {
 	return c.runAgain(name, "")
 }
 
-// Upgrade shuts a node down, and starts it with Spec.Binary in place of Spec.Release.
+// Upgrade shuts a node or an edge down, and starts it with Spec.Binary in place of Spec.Release.
 // It does not wait for it to be ready.
 func (c *Cluster) Upgrade(name string) error {
 	if err := c.Terminate(name); err != nil {

@@ -38,7 +38,7 @@ func (c *Cluster) runEdges(ctx context.Context, plan *config.Plan) error {
 				planned.Name, err)
 		}
 		edge := &c.File.Edges[i]
-		edge.Argv = []string{c.spec.Binary, "edge", "--config", edge.Config}
+		edge.Argv = []string{c.spec.nodeProgram(), "edge", "--config", edge.Config}
 		if err := c.run(edge.Name, edge.Argv); err != nil {
 			return err
 		}

@@ -24,7 +24,7 @@ type Spec struct {
 	// Binary is the rootfence program. The default is this executable.
 	Binary string
 	// Release, if set, is another release's program. It lays out a new cluster, with its own version and
-	// defaults, and runs each node until Upgrade. The upstreams run Binary.
+	// defaults, and runs each node and edge until Upgrade. The upstreams run Binary.
 	Release string
 	// Env is added to the environment of every process.
 	Env []string
@@ -145,7 +145,7 @@ func (s *Spec) ports() int {
 	return ports
 }
 
-// nodeProgram returns the program that nodes start with.
+// nodeProgram returns the program that nodes and edges start with.
 func (s *Spec) nodeProgram() string { return cmp.Or(s.Release, s.Binary) }
 
 // describe returns the cluster, and the address of each upstream that is started with it.
@@ -163,7 +163,7 @@ func (s *Spec) describe(firstPort int) (config.Description, map[string]string) {
 		ManifestLimit:   s.ManifestLimit,
 		LedgerMemoryMiB: int((s.LedgerMemory + 1<<20 - 1) >> 20),
 	}
-	if s.Release == "" {
+	if s.Release == "" || s.Edges > 0 {
 		d.Edges = &s.Edges
 	}
 	upstreams := map[string]string{}

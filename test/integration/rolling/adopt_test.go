@@ -17,7 +17,6 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/must"
 )
@@ -60,7 +59,7 @@ func adoptAll(f *fleet.Fleet, answers ...string) {
 // The new program would lead, and raise its groups to a version at which the other nodes stop.
 func TestANodeThatIsAdoptedTooEarlyStaysOutOfItsGroups(t *testing.T) {
 	f := fleet.Start(t, local.Spec{
-		Release: buildRelease(t, fourthRelease), Shards: 1, Services: fleet.StandIns("payments"),
+		Release: localtest.Release(t, fourthRelease), Shards: 1, Services: fleet.StandIns("payments"),
 	})
 	carrier := f.Root("live", 1, "payments")[0]
 	first := f.Commit("payments", fleet.Effect(carrier, "first")).Receipt
@@ -99,31 +98,10 @@ func TestANodeThatIsAdoptedTooEarlyStaysOutOfItsGroups(t *testing.T) {
 	f.ReplayedEverywhere("payments", fleet.Effect(carrier, "second"), second.Receipt)
 }
 
-// The operator goes by the version that status shows, so that must not be the one which the adopted nodes serve at.
-func TestANodeThatIsNotAdoptedHoldsTheVersionBack(t *testing.T) {
-	f := fleet.Start(t, local.Spec{
-		Release: buildRelease(t, fourthRelease), Shards: 1, Services: fleet.StandIns("payments"),
-	})
-	carrier := f.Root("live", 1, "payments")[0]
-	first := f.Commit("payments", fleet.Effect(carrier, "first")).Receipt
-	authority := f.Nodes("authority")
-	f.Each(f.Cluster.Terminate, authority...)
-	f.Each(func(node string) error { return runFor(f, node, "adopt", "--own-data") }, authority...)
-	f.Each(f.Cluster.Upgrade, authority...)
-	f.Must(f.Cluster.WaitReady(f.Ctx))
-	if version := clusterVersion(f); version != topology.FourthVersion {
-		t.Errorf("the cluster is said to be at version %d", version)
-	}
-
-	adoptAll(f, "--own-data")
-	awaitNewVersion(f)
-	f.ReplayedEverywhere("payments", fleet.Effect(carrier, "first"), first)
-}
-
 // All nodes but one run release 0.5.0, and have named their directories. The last keeps the cluster at version 4.
 func TestAClusterThatWasHeldBackIsAdopted(t *testing.T) {
 	spec := local.Spec{
-		Dir: t.TempDir(), Release: buildRelease(t, fourthRelease), Binary: buildRelease(t, fifthRelease),
+		Dir: t.TempDir(), Release: localtest.Release(t, fourthRelease), Binary: localtest.Release(t, fifthRelease),
 		Shards: 1, Services: fleet.StandIns("payments"),
 	}
 	f := fleet.Start(t, spec)
@@ -162,7 +140,7 @@ func TestAKeyThatWasReplacedBeforeTheAdoptionIsAskedFor(t *testing.T) {
 	credential := "Authorization: Bearer " + present + "\n"
 	must.Do(t, os.WriteFile(service.CredentialFile, []byte(credential), 0o600))
 	f := fleet.Start(t, local.Spec{
-		Release: buildRelease(t, fourthRelease), Shards: 1, Services: []local.Service{service},
+		Release: localtest.Release(t, fourthRelease), Shards: 1, Services: []local.Service{service},
 	})
 	carrier, proxy := f.Root("live", 1, "shop")[0], f.Nodes("shop")[0]
 

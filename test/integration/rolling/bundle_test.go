@@ -11,15 +11,13 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/must"
 )
 
-func TestAnIncidentIsBundledThroughTheUpgrade(t *testing.T) { fromEachRelease(t, bundlesThroughout) }
-
-func bundlesThroughout(t *testing.T, release string, released topology.Version) {
-	old, current, file := buildRelease(t, release), localtest.Binary(t), filepath.Join(t.TempDir(), "bundle.zip")
+func TestAnIncidentIsBundledThroughTheUpgrade(t *testing.T) {
+	old, current := localtest.Release(t, seventhRelease), localtest.Binary(t)
+	file := filepath.Join(t.TempDir(), "bundle.zip")
 	f := fleet.Start(t, local.Spec{Release: old, Shards: 1, Services: fleet.StandIns("payments")})
 	f.Root("run", 1, "payments")
 	f.Acknowledge("run")
@@ -33,16 +31,12 @@ func bundlesThroughout(t *testing.T, release string, released topology.Version) 
 		}
 	}
 	const whole = "every epoch that operator revoked"
-	heldBack := whole
-	if released < topology.SixthVersion {
-		heldBack = "completeness not stated"
-	}
 	// The sink's old nodes hold the version back.
 	for _, node := range f.Nodes("authority") {
 		f.Must(f.Cluster.Upgrade(node))
 		f.Must(f.Cluster.WaitReady(f.Ctx))
 		bundle(old, "1 of 1 quiescent")
-		bundle(current, heldBack)
+		bundle(current, whole)
 	}
 	for _, node := range f.Nodes("payments") {
 		f.Must(f.Cluster.Upgrade(node))

@@ -17,6 +17,7 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/fleet"
@@ -26,7 +27,7 @@ import (
 func TestARootKeepsItsUpstreamKeysAcrossTheUpgrade(t *testing.T) {
 	fromEachRelease(t, keepsUpstreamKeys)
 	// This release is the last whose roots had one upstream key for all services.
-	t.Run("from version 2, all nodes at once", func(t *testing.T) {
+	t.Run("version 2", func(t *testing.T) {
 		keepsUpstreamKeys(t, secondRelease, topology.SecondVersion)
 	})
 }
@@ -39,7 +40,7 @@ func keepsUpstreamKeys(t *testing.T, release string, version topology.Version) {
 	defer api.Close()
 	// The cluster file has one proxy's URL for a node, and from version 4 services share their nodes by default.
 	f := fleet.Start(t, local.Spec{
-		Release: buildRelease(t, release), Shards: 2, Isolate: version >= topology.FourthVersion,
+		Release: localtest.Release(t, release), Shards: 2, Isolate: version >= topology.FourthVersion,
 		Services: []local.Service{local.Protected("eu", api.URL+"/eu"), local.Protected("us", api.URL+"/us")},
 	})
 	spawn := func(parent string) (child *apiv1.SpawnedCarrier) {
@@ -78,16 +79,7 @@ func keepsUpstreamKeys(t *testing.T, release string, version topology.Version) {
 			t.Errorf("%s pays with the key %q, and the first payment had %q", who, got, want)
 		}
 	}
-	if nodes := slices.Concat(f.Nodes("authority"), f.Nodes("eu"), f.Nodes("us")); release != secondRelease {
-		for _, node := range nodes {
-			f.Must(f.Cluster.Upgrade(node))
-			f.Must(f.Cluster.WaitReady(f.Ctx))
-			same("after the upgrade of "+node+", a sibling", old[0].Token, first)
-		}
-	} else {
-		adoptAll(f, "--own-data", "--former-keys-handled")
-	}
-	awaitNewVersion(f)
+	upgradeAll(f, version, func(node string) { same("after the upgrade of "+node+", a sibling", old[0].Token, first) })
 	const youngRoot = "young"
 	young := f.Root(youngRoot, 1, "eu", "us")[0]
 	same("at the new version, a sibling", old[0].Token, first)

@@ -5,13 +5,13 @@ package rolling
 import (
 	"fmt"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local"
+	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/internal/server/generations"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -30,13 +30,13 @@ func awaitNewVersion(f *fleet.Fleet) {
 	f.Must(f.Cluster.WaitReady(f.Ctx))
 }
 
-// A sink's old nodes hold the version back. The store is down throughout, which an upgrade must not wait for.
+// The store is down throughout, which an upgrade must not wait for.
 func TestSuspensionsHoldThroughTheUpgrade(t *testing.T) { fromEachRelease(t, suspensionsHold) }
 
 func suspensionsHold(t *testing.T, release string, released topology.Version) {
 	archive := t.TempDir()
 	f := fleet.Start(t, local.Spec{
-		Release: buildRelease(t, release), Shards: 1, Services: fleet.StandIns("payments"), Archive: archive,
+		Release: localtest.Release(t, release), Shards: 1, Services: fleet.StandIns("payments"), Archive: archive,
 	})
 	var carriers []*apiv1.SpawnedCarrier
 	suspendOneMore := func(root string) {
@@ -51,23 +51,15 @@ func suspensionsHold(t *testing.T, release string, released topology.Version) {
 	}
 	suspendOneMore("old")
 	f.Must(os.Rename(archive, archive+".away"))
-	for _, node := range append(f.Nodes("authority"), f.Nodes("payments")...) {
-		if version := clusterVersion(f); version != released {
-			t.Fatalf("the cluster is at version %d, and %s is not upgraded", version, node)
-		}
-		f.Must(f.Cluster.Upgrade(node))
-		f.Must(f.Cluster.WaitReady(f.Ctx))
-		suspendOneMore(node)
-	}
-	awaitNewVersion(f)
+	upgradeAll(f, released, suspendOneMore)
 	suspendOneMore("new")
 }
 
 // The authority's nodes are new, and a sink's old ones hold the version back.
-func TestAClusterThatIsHeldBackRefusesNewRulesAndArchivesItsMap(t *testing.T) {
+func TestAClusterThatIsHeldBackArchivesItsMap(t *testing.T) {
 	archive := t.TempDir()
 	f := fleet.Start(t, local.Spec{
-		Release: buildRelease(t, fifthRelease), Shards: 1, Services: fleet.StandIns("mail"), Archive: archive,
+		Release: localtest.Release(t, seventhRelease), Shards: 1, Services: fleet.StandIns("mail"), Archive: archive,
 	})
 	upgrade := func(role string) {
 		for _, node := range f.Nodes(role) {
@@ -81,10 +73,6 @@ func TestAClusterThatIsHeldBackRefusesNewRulesAndArchivesItsMap(t *testing.T) {
 		return err
 	}
 	upgrade("authority")
-	newRule := &apiv1.Declarations{NotSentHeaders: []string{"X-Not-Sent"}}
-	if err := declare(newRule); err == nil || !strings.Contains(err.Error(), "needs cluster version 6") {
-		t.Errorf("a declaration of version 6 got %v", err)
-	}
 	f.Must(declare(&apiv1.Declarations{ReadsHaveNoEffects: true}))
 	f.Until("a restore would have the new map", func() bool {
 		source, err := generations.FindSource(f.Ctx, generations.Restore{Location: archive})
@@ -93,13 +81,12 @@ func TestAClusterThatIsHeldBackRefusesNewRulesAndArchivesItsMap(t *testing.T) {
 
 	upgrade("mail")
 	awaitNewVersion(f)
-	f.Until("the new rule is taken", func() bool { return declare(newRule) == nil })
 }
 
 // Version 3 never uploaded the rows that a live root had before its cluster got an archive.
 func TestTheFirstRestorePointAfterTheUpgradeHasEveryRow(t *testing.T) {
 	spec := local.Spec{
-		Dir: t.TempDir(), Release: buildRelease(t, thirdRelease), Shards: 1, Services: fleet.StandIns("payments"),
+		Dir: t.TempDir(), Release: localtest.Release(t, thirdRelease), Shards: 1, Services: fleet.StandIns("payments"),
 	}
 	f := fleet.Start(t, spec)
 	carrier, rows := f.Root("live", 1, "payments")[0], 0

@@ -6,28 +6,47 @@ package rolling
 import (
 	"log/slog"
 	"os/exec"
-	"path/filepath"
 	"testing"
 
 	"github.com/rootfence/rootfence/internal/dev/drill"
 	"github.com/rootfence/rootfence/internal/dev/drill/workload"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/test/fleet"
 )
 
-// The commits of earlier releases. A cluster of the last two upgrades one node at a time.
+// The commits of earlier releases. A cluster of the last upgrades one node at a time.
 const (
-	secondRelease = "0c5f1f93cb8f977426b6ce1e8446dd1f678d7675"
-	thirdRelease  = "6d30ab2fda43c042e534d952045ce48b4ba59df7"
-	fourthRelease = "d385cbd38c28af9a156e9399e45e574ea7ad92e2"
-	fifthRelease  = "d3020d9e975b64ac1be7d45be51ca9c8436a1310"
-	sixthRelease  = "879eaaa3d3680892be2f0aa03056e8994de93251"
+	secondRelease  = "0c5f1f93cb8f977426b6ce1e8446dd1f678d7675"
+	thirdRelease   = "6d30ab2fda43c042e534d952045ce48b4ba59df7"
+	fourthRelease  = "d385cbd38c28af9a156e9399e45e574ea7ad92e2"
+	fifthRelease   = "d3020d9e975b64ac1be7d45be51ca9c8436a1310"
+	sixthRelease   = "879eaaa3d3680892be2f0aa03056e8994de93251"
+	seventhRelease = "87737a38c2466802ec3c68052200d1d865386fa6"
 )
 
-// fromEachRelease runs a test for each release from which a cluster upgrades one node at a time.
+// fromEachRelease runs a test for each release from the fifth on.
 func fromEachRelease(t *testing.T, test func(t *testing.T, release string, version topology.Version)) {
 	t.Run("version 5", func(t *testing.T) { test(t, fifthRelease, topology.FifthVersion) })
 	t.Run("version 6", func(t *testing.T) { test(t, sixthRelease, topology.SixthVersion) })
+	t.Run("version 7", func(t *testing.T) { test(t, seventhRelease, topology.SeventhVersion) })
+}
+
+// upgradeAll upgrades a cluster in the way that its version allows. If that is one node at a time, it calls afterEach.
+func upgradeAll(f *fleet.Fleet, released topology.Version, afterEach func(node string)) {
+	if released < topology.LowestVersion {
+		adoptAll(f, "--own-data", "--former-keys-handled")
+	} else {
+		for _, node := range f.Cluster.File.Processes() {
+			if version := clusterVersion(f); version != released {
+				f.Fatalf("the cluster is at version %d, and %s is not upgraded", version, node.Name)
+			}
+			f.Must(f.Cluster.Upgrade(node.Name))
+			f.Must(f.Cluster.WaitReady(f.Ctx))
+			afterEach(node.Name)
+		}
+	}
+	awaitNewVersion(f)
 }
 
 func run(t *testing.T, dir string, argv ...string) {
@@ -39,32 +58,19 @@ func run(t *testing.T, dir string, argv ...string) {
 	}
 }
 
-func buildRelease(t *testing.T, commit string) (program string) {
-	t.Helper()
-	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
-		t.Fatalf("this test builds a release from commit %s, and git does not have that here (%v); "+
-			"run it in a full clone, or run `git fetch --unshallow`", commit, err)
-	}
-	source := t.TempDir()
-	archive, program := filepath.Join(t.TempDir(), "source.tar"), filepath.Join(t.TempDir(), "rootfence")
-	run(t, "../../..", "git", "archive", "--output", archive, commit)
-	run(t, source, "tar", "-xf", archive)
-	run(t, source, "go", "build", "-trimpath", "-buildvcs=false", "-o", program, "./cmd/rootfence")
-	return program
-}
-
 // Every kind of traffic and of revoke goes on before the upgrade, through it, and after the version has risen.
-func TestRollingUpgradeUnderLoad(t *testing.T) { fromEachRelease(t, upgradeUnderLoad) }
-
-func upgradeUnderLoad(t *testing.T, release string, _ topology.Version) {
-	old := buildRelease(t, release)
+func TestRollingUpgradeUnderLoad(t *testing.T) {
+	old := localtest.Release(t, seventhRelease)
 	for name, test := range map[string]struct {
-		seed    int64
-		options drill.Options
+		seed     int64
+		options  drill.Options
+		deployed bool
 	}{
-		"the authority first": {1, drill.Options{Shards: 2}},
-		"the sinks first":     {2, drill.Options{Shards: 2}},
-		"three processes":     {1, drill.Options{Shards: 2, Partitions: 2, Colocate: true}},
+		"the authority first":                   {1, drill.Options{Shards: 2}, false},
+		"the sinks first":                       {2, drill.Options{Shards: 2}, false},
+		"three processes":                       {1, drill.Options{Shards: 2, Partitions: 2, Colocate: true}, false},
+		"an archive and edges, authority first": {1, drill.Options{Shards: 2}, true},
+		"an archive and edges, sinks first":     {2, drill.Options{Shards: 2}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, err := workload.Read("../../../workloads/small/upgrade.json")
@@ -73,6 +79,9 @@ func upgradeUnderLoad(t *testing.T, release string, _ topology.Version) {
 			}
 			options := test.options
 			w.Seed = test.seed
+			if test.deployed {
+				w.ArchiveAfter, w.Clients, w.Connections, w.JSONFraction = 5, 4, 200, 0.25
+			}
 			options.Binary, options.Program, options.UpgradeAt = localtest.Binary(t), old, 4
 			options.Dir, options.Log = t.TempDir(), slog.New(slog.NewTextHandler(t.Output(), nil))
 			report, err := drill.Run(t.Context(), w, options)

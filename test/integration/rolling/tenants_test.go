@@ -15,13 +15,11 @@ import (
 func TestAnUpgradedClusterTakesSharedServices(t *testing.T) { fromEachRelease(t, takesSharedServices) }
 
 func takesSharedServices(t *testing.T, release string, released topology.Version) {
-	f := fleet.Start(t, local.Spec{Release: buildRelease(t, release), Shards: 1, Services: fleet.StandIns("payments")})
+	f := fleet.Start(t, local.Spec{
+		Release: localtest.Release(t, release), Shards: 1, Services: fleet.StandIns("payments"),
+	})
 	old := f.Root("old", 1, "payments")[0]
-	for _, node := range f.Cluster.File.Processes() {
-		f.Must(f.Cluster.Upgrade(node.Name))
-		f.Must(f.Cluster.WaitReady(f.Ctx))
-	}
-	awaitNewVersion(f)
+	upgradeAll(f, released, func(string) {})
 	program := localtest.Binary(t)
 	for _, name := range []string{"refunds", "credits"} {
 		run(t, "", program, "service", "add", name, "--shared", "--handler", "payments", "--cluster", f.Cluster.Path)

@@ -3,15 +3,9 @@ package localtest
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
-	"strings"
-	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -19,70 +13,6 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/local"
 )
-
-// program is the import path of the rootfence program.
-const program = "github.com/rootfence/rootfence/cmd/rootfence"
-
-// builds maps a command line to its *executable.
-var builds sync.Map
-
-// executable is a built program, and the files that tests have been given of it.
-type executable struct {
-	build func() ([]byte, error)
-
-	mu    sync.Mutex
-	files []string
-}
-
-// putAt links to another test's file while there is one. Many copies at once would stall every node's syncs.
-func (e *executable) putAt(path string) error {
-	content, err := e.build()
-	if err != nil {
-		return err
-	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	for len(e.files) > 0 && os.Link(e.files[0], path) != nil {
-		e.files = e.files[1:]
-	}
-	if len(e.files) == 0 {
-		// A process that a parallel test forked now would hold the file open for writing, and it could not be run.
-		syscall.ForkLock.RLock()
-		err = os.WriteFile(path, content, 0o700)
-		syscall.ForkLock.RUnlock()
-	}
-	if err == nil {
-		e.files = append(e.files, path)
-	}
-	return err
-}
-
-// Binary returns the path of the rootfence program, built from this tree with the flags, such as "-tags=faults".
-func Binary(t testing.TB, flags ...string) string {
-	t.Helper()
-	return Build(t, program, flags...)
-}
-
-// Build returns the path of a main package's executable. It is linked once in
-// each test process and kept in memory, so a test's file is all there is to clean up.
-func Build(t testing.TB, importPath string, flags ...string) string {
-	t.Helper()
-	path := filepath.Join(t.TempDir(), filepath.Base(importPath))
-	args := slices.Concat(flags, []string{importPath})
-	built, _ := builds.LoadOrStore(strings.Join(args, " "), &executable{build: sync.OnceValues(func() ([]byte, error) {
-		output, err := exec.Command(
-			"go", append([]string{"build", "-buildvcs=false", "-o", path}, args...)...).CombinedOutput()
-		if err != nil {
-			return nil, fmt.Errorf("building %s: %w: %s", importPath, err, output)
-		}
-		defer os.Remove(path)
-		return os.ReadFile(path)
-	})})
-	if err := built.(*executable).putAt(path); err != nil {
-		t.Fatal(err)
-	}
-	return path
-}
 
 // Start starts a cluster, by default in a new directory, and stops it when the test ends.
 // The test fails if a process ends without being told to. A failed test shows the nodes' logs.
