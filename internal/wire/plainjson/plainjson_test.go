@@ -98,8 +98,21 @@ func FuzzWritingEqualsProtojson(f *testing.F) {
 				!reflect.DeepEqual(got, want) {
 				t.Fatalf("got %s (%t), want %s (%v)", ours, ok, theirs, err)
 			}
+			direct, ok := plainjson.NewWriter(m.Descriptor(), 0).Append(nil, binary)
+			if ok && !bytes.Equal(direct, ours) {
+				t.Fatalf("the encoded message is spelt %s, and the decoded one %s", direct, ours)
+			}
 		}
 	})
+}
+
+func TestTheUsualAnswersAreSpeltWithoutDecoding(t *testing.T) {
+	for _, response := range []proto.Message{responses[0], responses[len(responses)-1]} {
+		binary, _ := proto.Marshal(response)
+		if _, ok := plainjson.NewWriter(response.ProtoReflect().Descriptor(), 0).Append(nil, binary); !ok {
+			t.Errorf("%v was declined", response)
+		}
+	}
 }
 
 func BenchmarkACommitAndItsReceipt(b *testing.B) {

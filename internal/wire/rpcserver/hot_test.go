@@ -170,6 +170,7 @@ var (
 		request("Sink/Settle", `{"permit":"p","outcome":"committed"}`, "Authorization: Bearer other"),
 		request("Authority/Spawn", `{"token":"t","carriers":[{"name":"\u00e9","services":["a"]}]}`),
 		strings.ReplaceAll(hotCommit, "\r\n", "\n"),
+		request("Sink/Commit", "{}", "rootfence-service: a", "Rootfence-Service: b", "ROOTFENCE-SERVICE: c"),
 	}
 	// The connection goes on after each of these, and ends with each of the last.
 	coldRequests = []string{
