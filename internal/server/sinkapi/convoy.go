@@ -1,0 +1,195 @@
+package sinkapi
+
+import (
+	"slices"
+	"strings"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/guard"
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/server/effects"
+	"github.com/rootfence/rootfence/internal/server/relay"
+	"github.com/rootfence/rootfence/internal/server/traffic"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/token"
+)
+
+// convoy is the commits of a batch that one partition's embedded upstream carries out.
+type convoy struct {
+	guard.Convoy
+	road *road
+	out  *outbox
+	room *answerRoom
+	// admit has all that the admissions share, and request is the one that they are being written to.
+	admit   sink.Op
+	request *request
+	// ids and carriers are in the order of the seats.
+	ids      []uint64
+	carriers []ident.Carrier
+	// leftOut has, by id, what a receipt lacks to be whole, for the calls that ask for that.
+	leftOut map[uint64]*apiv1.Receipt
+
+	// mu guards replies, which has those to the admissions that nobody has taken. Their taker holds unpacking.
+	mu, unpacking sync.Mutex
+	replies       []reply
+
+	// few is the memory of the slices above, until they outgrow it.
+	few struct {
+		replies  [1]reply
+		seats    [fewSeats]*guard.Seat
+		ids      [fewSeats]uint64
+		carriers [fewSeats]ident.Carrier
+	}
+}
+
+const fewSeats = 8
+
+func (b *batch) addExternal(h *hosted, partition *topology.Group, t *token.Token, call *apiv1.SinkCall) error {
+	at := slices.IndexFunc(b.convoys, func(c *convoy) bool { return c.road.partition.ID == partition.ID })
+	if at < 0 {
+		c, err := b.newConvoy(h.roadTo(partition))
+		if err != nil {
+			return err
+		}
+		at, b.convoys = len(b.convoys), append(b.convoys, c)
+	}
+	c, commit := b.convoys[at], call.Commit
+	if err := h.runner.Places.Enter(t.Carrier); err != nil {
+		return err
+	}
+	seat, err := c.Add(t, commit.Token, commit.Key, commit.Payload)
+	if err != nil {
+		h.runner.Places.Leave(t.Carrier)
+		return err
+	}
+	a, op := seat.Attempt(), &c.admit
+	op.Carrier, op.Key, op.PayloadDigest = a.Carrier, codec.BytesOf(a.Key), a.PayloadDigest
+	op.Holder = codec.BytesOf(seat.Holder())
+	c.request.add(0, op, false)
+	c.ids, c.carriers = append(c.ids, call.Id), append(c.carriers, t.Carrier)
+	if commit.WholeReceipt {
+		if c.leftOut == nil {
+			c.leftOut = map[uint64]*apiv1.Receipt{}
+		}
+		c.leftOut[call.Id] = &apiv1.Receipt{
+			Carrier: t.Carrier.String(), Service: h.name, Key: strings.Clone(commit.Key),
+			PayloadDigest: slices.Clone(a.PayloadDigest),
+		}
+	}
+	if c.request.full() {
+		b.convoys = slices.Delete(b.convoys, at, at+1)
+		c.send()
+	}
+	return nil
+}
+
+// newConvoy checks once what the admissions share.
+func (b *batch) newConvoy(r *road) (*convoy, error) {
+	h, c := r.hosted, &convoy{road: r, out: b.out, room: b.room}
+	c.Owner, c.Seats, c.ids, c.carriers = c, c.few.seats[:0], c.few.ids[:0], c.few.carriers[:0]
+	c.replies = c.few.replies[:0]
+	h.runner.Begin(&c.Convoy, r, c.report)
+	shared := apiv1.AdmitRequest{Holder: "guard"} // Each seat's own holder takes the place of this one.
+	c.Admission(&shared)
+	c.admit = sink.Op{Kind: sink.Admit, Layout: r.partition.Layout}
+	if err := h.describeAdmit(&shared, &c.admit); err != nil {
+		return nil, err
+	}
+	c.request = b.server.newRequest(r.partition, classOf(sink.Admit), nil)
+	c.request.arrived = b.arrived
+	return c, nil
+}
+
+// reply is one answer of a leader to a request.
+type reply struct {
+	results *pb.Results
+	err     error
+}
+
+func (c *convoy) send() {
+	if len(c.Seats) == 0 {
+		return
+	}
+	c.out.Owe(len(c.Seats))
+	c.Start()
+	c.request.call(func(results *pb.Results, err error) {
+		c.mu.Lock()
+		c.replies = append(c.replies, reply{results, err})
+		c.mu.Unlock()
+		c.road.admitted.Post(c)
+	})
+}
+
+// eachAdmitted visits the seats that the replies so far have answered, each once. The replies keep their order,
+// whichever goroutines take them, since the last one ends every admission that has no answer yet.
+func (c *convoy) eachAdmitted(visit func(seat *guard.Seat, position int, result *sink.Result, failure error)) {
+	c.unpacking.Lock()
+	defer c.unpacking.Unlock()
+	c.mu.Lock()
+	replies := c.replies
+	c.replies = replies[len(replies):]
+	c.mu.Unlock()
+	for _, r := range replies {
+		c.request.eachResult(r.results, r.err, func(position int, result *sink.Result, failure error) {
+			seat := c.Seats[position]
+			c.Seats[position] = nil // A slow act must not keep the others in memory.
+			visit(seat, position, result, failure)
+		})
+	}
+}
+
+func (c *convoy) appendReceipts(all []*apiv1.SinkAnswer, rows []committed, now traffic.Time) []*apiv1.SinkAnswer {
+	r, slabs := c.road, c.room.slabs()
+	r.hosted.runner.Places.LeaveEach(len(rows), func(i int) ident.Carrier { return c.carriers[rows[i].place] })
+	for i := range rows {
+		row, answer, receipt := &rows[i], slabs.answers.next(len(rows)), slabs.receipts.next(len(rows))
+		receipt.Id = appendID(&slabs.text, r.rowPrefix, row.sequence)
+		receipt.AttemptId = appendID(&slabs.text, r.attemptPrefix, row.attempt)
+		receipt.Root, receipt.Epoch, receipt.TimeMs = row.root.Name(), row.root.Epoch(), row.timeMs
+		receipt.Outcome, receipt.Result = ident.Committed.String(), row.result
+		receipt.ExternalRef = codec.View(row.externalRef)
+		answer.Id, answer.Receipt = c.ids[row.place], receipt
+		r.hosted.meter.Note(now, func() traffic.Call {
+			return traffic.Call{Root: row.root, Carrier: c.carriers[row.place]}
+		})
+		all = append(all, c.makeWhole(answer))
+	}
+	return all
+}
+
+func (c *convoy) makeWhole(answer *apiv1.SinkAnswer) *apiv1.SinkAnswer {
+	if whole := c.leftOut[answer.Id]; whole != nil && answer.Receipt != nil {
+		proto.Merge(whole, answer.Receipt)
+		answer.Receipt = whole
+	}
+	return answer
+}
+
+// report takes the effects that have ended in the guard.
+func (c *convoy) report(finished []guard.Finished) {
+	for _, f := range finished {
+		c.road.hosted.runner.Places.Leave(c.carriers[f.Index])
+	}
+	part := relay.Part[*apiv1.SinkAnswer]{Via: c.road.partition.ID, Calls: len(finished)}
+	part.Unpack = func(all []*apiv1.SinkAnswer) []*apiv1.SinkAnswer {
+		var refusals relay.Refusals
+		for _, f := range finished {
+			answer := c.room.slabs().answers.next(len(finished))
+			answer.Id = c.ids[f.Index]
+			if err := effects.Failure(f); err != nil {
+				answer.Error = refusals.Detail(err)
+			} else {
+				answer.Receipt, answer.Replayed = f.Response.Receipt, f.Response.Replayed
+			}
+			all = append(all, c.makeWhole(answer))
+		}
+		return all
+	}
+	c.out.Post(part)
+}
