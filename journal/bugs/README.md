@@ -906,6 +906,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A group waited for a vouch in the upgrade, and status did not say so](replication/doubted-disk-not-in-status.md) | fixed |
 | [After two authority nodes had moved, one empty disk kept the cluster down](replication/empty-disk-after-moves-stops-authority.md) | fixed |
 | [A node with an empty disk could not notice an edited upstream](replication/empty-disk-misses-edited-upstream.md) | fixed |
+| [One failed sync of a store's manifest could destroy every copy of the store](replication/failed-manifest-sync-spoils-store.md) | fixed |
 | [An empty disk made the other members wait for a replaced node](replication/first-map-names-lost-node.md) | fixed |
 | [A foreign disk of release 0.4.0 still joined an upgraded cluster](replication/foreign-disk-joins-upgraded.md) | fixed |
 | [A node on another cluster's data directory joined, led, and lost confirmed effects](replication/foreign-disk-joins.md) | fixed |

@@ -79,7 +79,7 @@ func TestFailedWriteFailsTheCommit(t *testing.T) {
 	for _, file := range []string{".sst", ".blob", "MANIFEST"} {
 		t.Run(file, func(t *testing.T) {
 			var broken atomic.Bool
-			disk := vfs.NewMem()
+			disk := vfs.NewCrashableMem()
 			db := opened(t, onDisk(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if broken.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(op.Path, file) {
 					return syscall.ENOSPC
@@ -94,7 +94,9 @@ func TestFailedWriteFailsTheCommit(t *testing.T) {
 				}
 			}
 			_ = db.Close()
-			expect(t, onDisk(t, disk, "/stores"), "s", version(1))
+			// The end of the process frees the store's lock, and keeps all that was written.
+			killed := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+			expect(t, onDisk(t, killed, "/stores"), "s", version(1))
 		})
 	}
 }

@@ -14,10 +14,11 @@ import (
 )
 
 const (
-	tableSuffix   = ".sst"
-	blobSuffix    = ".blob"
-	markerPrefix  = "marker."
-	optionsPrefix = "OPTIONS-"
+	tableSuffix    = ".sst"
+	blobSuffix     = ".blob"
+	manifestPrefix = "MANIFEST-"
+	markerPrefix   = "marker."
+	optionsPrefix  = "OPTIONS-"
 )
 
 // pebbleFS is the file system as Pebble 2.1 needs it to be.
@@ -47,8 +48,12 @@ func (p pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File,
 		}
 	}
 	file, err := p.FS.Create(path, category)
-	if err == nil && holdsData(path) {
+	switch {
+	case err != nil:
+	case holdsData(path):
 		file = dataFile{newPacedFile(file, p.pace), p.health, strings.HasSuffix(path, blobSuffix)}
+	case strings.HasPrefix(p.PathBase(path), manifestPrefix):
+		file = manifestFile{file, p.health}
 	}
 	return file, err
 }
@@ -61,17 +66,14 @@ type dataFile struct {
 }
 
 // check reports a failure. For a blob file it then never returns, because Pebble would panic on its own goroutine.
-// That leaves the store as a crash would.
 func (f dataFile) check(err error) error {
 	if err == nil {
 		return nil
 	}
 	if f.blob {
-		f.health.stuck.Store(true)
+		f.health.abandon(err)
 	}
-	if f.health.failWrite(err); f.blob {
-		select {}
-	}
+	f.health.failWrite(err)
 	return err
 }
 
@@ -83,6 +85,27 @@ func (f dataFile) Write(p []byte) (int, error) {
 func (f dataFile) Sync() error     { return f.check(f.File.Sync()) }
 func (f dataFile) SyncData() error { return f.check(f.File.SyncData()) }
 func (f dataFile) Close() error    { return f.check(f.File.Close()) }
+
+// manifestFile never returns from a failure. Pebble would call Fatalf with its mutex held, which readers need too.
+type manifestFile struct {
+	vfs.File
+	health *health
+}
+
+func (f manifestFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	if err != nil {
+		f.health.abandon(err)
+	}
+	return n, nil
+}
+
+func (f manifestFile) Sync() error {
+	if err := f.File.Sync(); err != nil {
+		f.health.abandon(err)
+	}
+	return nil
+}
 
 // Open tries a blob file first, because Pebble panics, on whichever goroutine it
 // is, if one is missing or has a bad footer.

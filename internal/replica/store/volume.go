@@ -73,7 +73,7 @@ func OpenVolume(dir string, options Options) (Volume, error) {
 	return v, nil
 }
 
-// prepare makes the directory, and clears what a crash left half made or half removed.
+// prepare makes the directory, and deals with what a crash left half made, half removed or half replaced.
 func (v *diskVolume) prepare() error {
 	if err := v.makeDir(v.dir); err != nil {
 		return err
@@ -82,6 +82,12 @@ func (v *diskVolume) prepare() error {
 	for _, name := range names {
 		if strings.HasPrefix(name, scratchPrefix) {
 			err = errors.Join(err, v.fs.RemoveAll(v.path(name)))
+		}
+	}
+	for _, name := range names {
+		spoiled, isCopy := strings.CutSuffix(name, mendedSuffix)
+		if isCopy && checkNames(spoiled) == nil && err == nil {
+			err = v.takeMended(spoiled)
 		}
 	}
 	return err
@@ -109,7 +115,10 @@ func (v *diskVolume) Open(name string) (DB, error) {
 	if err := v.createIfMissing(name); err != nil {
 		return nil, fmt.Errorf("store: create %s: %w", v.path(name), err)
 	}
-	return openPebble(v, name, false)
+	if err := v.mend(name); err != nil {
+		return nil, err
+	}
+	return openPebble(v, name, toUse)
 }
 
 // createIfMissing gives a store its name only once it is whole. So a named
@@ -122,7 +131,7 @@ func (v *diskVolume) createIfMissing(name string) error {
 	if err := v.fs.RemoveAll(v.path(scratch)); err != nil {
 		return err
 	}
-	db, err := openPebble(v, scratch, true)
+	db, err := openPebble(v, scratch, toCreate)
 	if err != nil {
 		return err
 	}
