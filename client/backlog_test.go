@@ -1,6 +1,7 @@
 package client
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -56,16 +57,12 @@ type slowLink struct {
 	now   instant
 }
 
-type swallowingWire struct{ wire }
-
-func (swallowingWire) Write(p []byte) (int, error) { return len(p), nil }
-
 func newSlowLink(t *testing.T, roundTrip time.Duration) *slowLink {
 	c := newClient(Config{})
 	t.Cleanup(func() { c.Close() })
 	c.watcher.armed.Store(true) // So it never wakes, and only pass sweeps.
 	l := &link{port: c.nodeAt("http://127.0.0.1:1").main, calls: map[uint32]*call{}, state: serving}
-	l.wire, l.quickest = swallowingWire{}, roundTrip
+	l.wire, l.quickest = &wire{Writer: io.Discard}, roundTrip
 	l.sending = writing // So only tick writes.
 	return &slowLink{link: l, group: c.ungrouped, now: time.Hour}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/limits"
-	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -52,11 +51,6 @@ func sinkAnswer(encoded []byte, err error) (*apiv1.SinkAnswer, error) {
 	return a, nil
 }
 
-func encodeError(err error) []byte {
-	encoded, _ := proto.Marshal(rpc.Detail(err)) // Its text is valid, and nothing else can fail.
-	return encoded
-}
-
 func decodeError(encoded []byte) error {
 	var e apiv1.Error
 	if err := decode(bytes.Clone(encoded), &e); err != nil {
@@ -73,11 +67,6 @@ func errorField(batch framing.Kind) protowire.Number {
 		return inSpawnAnswer
 	}
 	return inSinkAnswer
-}
-
-// failedAnswer returns an answer that has just the error.
-func failedAnswer(batch framing.Kind, err error) []byte {
-	return protowire.AppendBytes(protowire.AppendTag(nil, errorField(batch), protowire.BytesType), encodeError(err))
 }
 
 // errorIn returns an answer's error, or nil.

@@ -67,7 +67,7 @@ func TestAnEdgeDoesNotHoldItsCallersLongAtASilentNode(t *testing.T) {
 		closed := false
 		l := &link{port: c.nodeAt("").main, calls: map[uint32]*call{}, hangUp: func(error) { closed = true }}
 		l.add(&call{relayed: relayed})
-		l.state, l.wire = serving, socketWire{}
+		l.state, l.wire = serving, &wire{}
 		for range relayCloseTicks {
 			l.listen(0)
 		}

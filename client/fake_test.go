@@ -5,18 +5,18 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/wire/rpcserver"
+	"github.com/rootfence/rootfence/internal/wire/framing"
+	"github.com/rootfence/rootfence/internal/wire/intake"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/fakenode"
 	"github.com/rootfence/rootfence/token"
 )
 
@@ -31,7 +31,6 @@ func commit(key string) *apiv1.CommitRequest {
 }
 
 // fakeCluster is three nodes, n1 to n3, that each host the authority, pay and mail. n1 leads.
-// They speak only gRPC, as some balancers do.
 type fakeCluster struct {
 	nodes   []*fakeNode
 	current atomic.Pointer[apiv1.ClusterMap]
@@ -44,7 +43,7 @@ type fakeNode struct {
 	cluster *fakeCluster
 	id      uint64
 	url     string
-	server  *rpcserver.GRPCServer
+	server  *fakenode.Node
 	// leader is who it believes to lead every group.
 	leader atomic.Uint64
 	// paused says nothing at all. cutOff takes calls, and answers only GetMap.
@@ -92,7 +91,8 @@ func newFakeCluster(t testing.TB, setUp func(*fakeNode)) (*fakeCluster, *Client)
 		if err != nil {
 			t.Fatal(err)
 		}
-		n := &fakeNode{cluster: f, id: id, server: rpcserver.NewGRPCServer(func(string, error) {}, rpcserver.Callers{})}
+		n := &fakeNode{cluster: f, id: id}
+		n.server = fakenode.New(t, n.take)
 		n.url = "http://" + listener.Addr().String()
 		n.leader.Store(1)
 		if setUp != nil {
@@ -100,10 +100,8 @@ func newFakeCluster(t testing.TB, setUp func(*fakeNode)) (*fakeCluster, *Client)
 		}
 		apiv1.RegisterAuthorityServer(n.server, n)
 		apiv1.RegisterClusterServer(n.server, n)
-		apiv1.RegisterSinkServer(n.server, fakeSink{node: n})
-		var serving sync.WaitGroup
-		serving.Go(func() { _ = n.server.Serve(listener) })
-		t.Cleanup(func() { n.server.Stop(); serving.Wait() })
+		apiv1.RegisterSinkServer(n.server, apiv1.UnimplementedSinkServer{})
+		n.server.Serve(pausable{listener, &n.paused})
 		f.nodes, m.Nodes = append(f.nodes, n), append(m.Nodes, &apiv1.Node{Id: id, Name: n.name(), Url: n.url})
 	}
 	f.current.Store(m)
@@ -113,6 +111,29 @@ func newFakeCluster(t testing.TB, setUp func(*fakeNode)) (*fakeCluster, *Client)
 	}
 	t.Cleanup(func() { c.Close() })
 	return f, c
+}
+
+// pausable is a listener whose connections send nothing while the node is paused, not even the answer to a ping.
+type pausable struct {
+	net.Listener
+	paused *atomic.Bool
+}
+
+func (l pausable) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return pausableConn{conn, l.paused}, err
+}
+
+type pausableConn struct {
+	net.Conn
+	paused *atomic.Bool
+}
+
+func (c pausableConn) Write(p []byte) (int, error) {
+	if c.paused.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
 }
 
 func addService(m *apiv1.ClusterMap, name string) {
@@ -136,7 +157,7 @@ func (f *fakeCluster) elect() {
 	f.nodes[2].leader.Store(3)
 }
 
-func (n *fakeNode) kill() { n.server.Stop() }
+func (n *fakeNode) kill() { n.server.Kill() }
 
 func (n *fakeNode) name() string { return fmt.Sprint("n", n.id) }
 
@@ -172,36 +193,36 @@ func (n *fakeNode) GetMap(ctx context.Context, _ *apiv1.GetMapRequest) (*apiv1.G
 	return &apiv1.GetMapResponse{Map: n.cluster.current.Load(), Leaders: n.leaders(), Node: n.id}, ctx.Err()
 }
 
-type fakeSink struct {
-	apiv1.UnimplementedSinkServer
-	node *fakeNode
-}
-
-func (s fakeSink) Stream(stream apiv1.Sink_StreamServer) error {
-	n := s.node
-	for {
-		batch, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		out := &apiv1.SinkAnswers{Leaders: n.hints()}
-		receipt := &apiv1.Receipt{Id: n.name(), Root: "run", Epoch: 1, Outcome: "committed"}
+// take answers a spawn with the token that it was sent.
+func (n *fakeNode) take(batch *intake.Batch) {
+	if batch.Calls[0].Op == framing.Spawn {
 		for _, call := range batch.Calls {
-			if err = errSwallow; n.answers() {
-				if err = nil; n.onCommit != nil {
-					err = n.onCommit(cmp.Or(batch.Service, onlyAudience(call.Commit.Token)), call.Commit)
-				}
-			}
-			if err != errSwallow { //nolint:errorlint // it is never wrapped
-				out.Answers = append(out.Answers, &apiv1.SinkAnswer{
-					Id: call.Id, Receipt: receipt, Error: reason.ToProto(err),
-				})
-			}
+			token, _ := call.Credential()
+			fakenode.Answer(&call, &apiv1.SpawnAnswer{Carriers: []*apiv1.SpawnedCarrier{{Token: string(token)}}}, nil)
 		}
-		n.batches.Add(1)
-		n.calls.Add(int64(len(batch.Calls)))
-		if len(out.Answers) > 0 {
-			_ = stream.Send(out)
+		return
+	}
+	receipt := &apiv1.Receipt{Id: n.name(), Root: "run", Epoch: 1, Outcome: "committed"}
+	answers := map[int]*apiv1.SinkAnswer{}
+	for i, call := range batch.Calls {
+		var commit apiv1.CommitRequest
+		err := proto.Unmarshal(call.Request, &commit)
+		if !n.answers() {
+			err = errSwallow
+		} else if err == nil && n.onCommit != nil {
+			err = n.onCommit(cmp.Or(batch.Service, onlyAudience(commit.Token)), &commit)
+		}
+		if err != errSwallow { //nolint:errorlint // it is never wrapped
+			answers[i] = &apiv1.SinkAnswer{Receipt: receipt, Error: reason.ToProto(err)}
+		}
+	}
+	n.batches.Add(1)
+	n.calls.Add(int64(len(batch.Calls)))
+	for i, call := range batch.Calls {
+		if answer := answers[i]; answer != nil {
+			fakenode.Answer(&call, answer, n.hints())
+		} else {
+			fakenode.Swallow(&call)
 		}
 	}
 }
@@ -215,23 +236,6 @@ func onlyAudience(text string) (service string) {
 		}
 	}
 	return service
-}
-
-// SpawnStream answers with the token that it was sent.
-func (n *fakeNode) SpawnStream(stream grpc.BidiStreamingServer[apiv1.SpawnBatch, apiv1.SpawnAnswers]) error {
-	for {
-		batch, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		out := &apiv1.SpawnAnswers{}
-		for _, call := range batch.Calls {
-			out.Answers = append(out.Answers, &apiv1.SpawnAnswer{
-				Id: call.Id, Carriers: []*apiv1.SpawnedCarrier{{Token: call.Request.GetToken()}},
-			})
-		}
-		_ = stream.Send(out)
-	}
 }
 
 func (n *fakeNode) Revoke(ctx context.Context, r *apiv1.RevokeRequest) (*apiv1.RevokeResponse, error) {

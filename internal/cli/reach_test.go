@@ -3,6 +3,7 @@ package cli_test
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -17,7 +18,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
@@ -25,8 +27,12 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/fakenode"
+	"github.com/rootfence/rootfence/test/must"
+	"github.com/rootfence/rootfence/test/stockgrpc"
 )
 
 func TestNothingStandsBeforeTheCut(t *testing.T) {
@@ -183,27 +189,40 @@ func (s *shift) forwardedPort() string {
 	node, err := grpc.NewClient(strings.TrimPrefix(s.cluster.File.Nodes[0].URL, "http://"),
 		grpc.WithTransportCredentials(insecure.NewCredentials()))
 	s.must(err)
-	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
-		method, _ := grpc.MethodFromServerStream(stream)
-		var request, reply proto.Message = &emptypb.Empty{}, &emptypb.Empty{}
-		if method == apiv1.Cluster_GetMap_FullMethodName {
-			reply = &apiv1.GetMapResponse{}
+	server := fakenode.New(s.T, nil)
+	for _, service := range []grpc.ServiceDesc{apiv1.Authority_ServiceDesc, apiv1.Cluster_ServiceDesc} {
+		service.Methods, service.Streams = slices.Clone(service.Methods), nil
+		for i, method := range service.Methods {
+			service.Methods[i].Handler = passOn(node, service.ServiceName, method.MethodName, wall.Addr())
 		}
-		headers, _ := metadata.FromIncomingContext(stream.Context())
-		ctx := metadata.NewOutgoingContext(stream.Context(), metadata.MD{"authorization": headers["authorization"]})
-		if err := cmp.Or(stream.RecvMsg(request), node.Invoke(ctx, method, request, reply)); err != nil {
-			return err
+		server.RegisterService(&service, nil)
+	}
+	server.Serve(port)
+	s.Cleanup(func() { node.Close() })
+	return "http://" + port.Addr().String()
+}
+
+// passOn has the node answer a call, and puts every node of a map at the wall.
+func passOn(node *grpc.ClientConn, service, method string, wall net.Addr) grpc.MethodHandler {
+	found := must.Get(protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(service + "." + method)))
+	schema := found.(protoreflect.MethodDescriptor)
+	empty := func(of protoreflect.MessageDescriptor) proto.Message {
+		return must.Get(protoregistry.GlobalTypes.FindMessageByName(of.FullName())).New().Interface()
+	}
+	//nolint:revive // grpc-go fixes the order
+	return func(_ any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		request, reply := empty(schema.Input()), empty(schema.Output())
+		ctx = metadata.AppendToOutgoingContext(ctx, rpc.KeyHeader, rpc.Header(ctx, rpc.KeyHeader))
+		if err := cmp.Or(receive(request), node.Invoke(ctx, "/"+service+"/"+method, request, reply)); err != nil {
+			return nil, stockgrpc.Error(err)
 		}
 		if answer, isMap := reply.(*apiv1.GetMapResponse); isMap {
-			for _, n := range answer.Map.Nodes {
-				n.Url = "http://" + wall.Addr().String()
+			for _, n := range answer.GetMap().GetNodes() {
+				n.Url = "http://" + wall.String()
 			}
 		}
-		return stream.SendMsg(reply)
-	}))
-	go func() { _ = server.Serve(port) }()
-	s.Cleanup(func() { server.Stop(); node.Close() })
-	return "http://" + port.Addr().String()
+		return reply, nil
+	}
 }
 
 func nowhereToKeepTheSet(s *shift) {

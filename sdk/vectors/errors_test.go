@@ -2,18 +2,17 @@ package vectors
 
 import (
 	"context"
-	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/intake"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/fakenode"
 )
 
 type callVector struct {
@@ -80,7 +79,7 @@ func TestScopes(t *testing.T) {
 
 // scriptedNode is a cluster of one node.
 type scriptedNode struct {
-	apiv1.UnimplementedSinkServer
+	server *fakenode.Node
 	callVector
 	timeIsUp func()
 	attempts atomic.Int32
@@ -109,11 +108,10 @@ func (n *scriptedNode) connect(t *testing.T) *client.Client {
 	if err != nil {
 		t.Fatal(err)
 	}
-	url, server := "http://"+listener.Addr().String(), grpc.NewServer()
-	apiv1.RegisterSinkServer(server, n)
-	apiv1.RegisterClusterServer(server, fixedMap{url: url})
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(server.Stop)
+	url := "http://" + listener.Addr().String()
+	n.server = fakenode.New(t, n.take)
+	apiv1.RegisterClusterServer(n.server, fixedMap{url: url})
+	n.server.Serve(listener)
 	c, err := client.New(t.Context(), client.Config{URLs: []string{url}})
 	if err != nil {
 		t.Fatal(err)
@@ -122,24 +120,15 @@ func (n *scriptedNode) connect(t *testing.T) *client.Client {
 	return c
 }
 
-func (n *scriptedNode) Stream(stream apiv1.Sink_StreamServer) error {
-	for {
-		batch, err := stream.Recv()
-		if err != nil {
-			return err
+func (n *scriptedNode) take(batch *intake.Batch) {
+	for _, call := range batch.Calls {
+		answer := n.next()
+		if answer == "hang up" {
+			batch.Conn.Close()
+			return
 		}
-		for _, call := range batch.Calls {
-			answer := n.next()
-			if answer == "hang up" {
-				return errors.New(answer)
-			}
-			reply := &apiv1.SinkAnswer{
-				Id: call.Id, Error: reason.ToProto(errorOf(answer)), Receipt: &apiv1.Receipt{Outcome: answer},
-			}
-			if err := stream.Send(&apiv1.SinkAnswers{Answers: []*apiv1.SinkAnswer{reply}}); err != nil {
-				return err
-			}
-		}
+		reply := &apiv1.SinkAnswer{Error: reason.ToProto(errorOf(answer)), Receipt: &apiv1.Receipt{Outcome: answer}}
+		fakenode.Answer(&call, reply, nil)
 	}
 }
 

@@ -27,7 +27,7 @@ func TestHostileCallersKeepOutNobody(t *testing.T) {
 		{hostile.Silent, many, 0, 0, true, false, "connections"},
 		{hostile.Idle, many, 0, 0, false, false, "connections"},
 		{hostile.Idle, many, 0, 0, true, true, "connections"},
-		{hostile.UnfinishedMessages, 1, 64, 31 * mib, false, false, "memory"},
+		{hostile.UnfinishedMessages, 1, 256, 8*mib - 1, false, false, "memory"},
 		{hostile.UnfinishedMessages, 4, 4096, 0, true, false, "memory"},
 		{hostile.UnfinishedMessages, 8, 8, 3 * mib, false, true, "memory"},
 		{hostile.UnfinishedBodies, 8, 0, 7 * mib, true, false, "memory"},

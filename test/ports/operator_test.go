@@ -13,10 +13,10 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/internal/server/config"
 	"github.com/rootfence/rootfence/internal/server/console"
-	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/must"
+	"github.com/rootfence/rootfence/test/stockgrpc"
 )
 
 const keyedOnOperatorPort = `port_connections{callers="known",port="operator"}`
@@ -29,9 +29,9 @@ func TestTheOperatorPortIsForKeys(t *testing.T) {
 
 	conn := r.dial(node.OperatorURL)
 	_, err := apiv1.NewSinkClient(conn).Commit(r.Ctx, fleet.Effect(carrier, "k"))
-	r.Want(rpc.FromGRPC(err), reason.Forbidden)
+	r.Want(stockgrpc.Error(err), reason.Forbidden)
 	_, err = apiv1.NewAuthorityClient(conn).Revoke(r.Ctx, fleet.Revocation("live"))
-	r.Want(rpc.FromGRPC(err), reason.Unauthenticated)
+	r.Want(stockgrpc.Error(err), reason.Unauthenticated)
 
 	operator := localtest.Connect(t, r.Cluster.File).Cluster(client.Options{Node: node.Name})
 	// The port has room for this one connection, so only the want of a key can close it.

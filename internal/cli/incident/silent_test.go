@@ -11,13 +11,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/topology"
+	"github.com/rootfence/rootfence/test/fakenode"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -77,11 +77,10 @@ func startTwoShards(t *testing.T) (*twoShards, *client.Client) {
 			FirstSlot: uint32(first), LastSlot: uint32(last),
 		})
 	}
-	n, server, listener := &twoShards{m: must.Get(topology.New(m))}, grpc.NewServer(), bufconn.Listen(1<<20)
+	n, server, listener := &twoShards{m: must.Get(topology.New(m))}, fakenode.New(t, nil), bufconn.Listen(1<<20)
 	apiv1.RegisterAuthorityServer(server, n)
 	apiv1.RegisterClusterServer(server, n)
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(server.Stop)
+	server.Serve(listener)
 	dial := func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }
 	c := must.Get(client.New(t.Context(), client.Config{URLs: []string{url}, Key: "secret", Dial: dial}))
 	t.Cleanup(func() { c.Close() })

@@ -113,7 +113,7 @@ func (r *relayed) serveStream(_ any, out grpc.ServerStream) error {
 			err = out.SendMsg(next)
 		}
 	}
-	return rpc.FromGRPC(err)
+	return err
 }
 
 func must[T any](value T, err error) T {

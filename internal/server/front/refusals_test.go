@@ -8,8 +8,8 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/limits"
-	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/stockgrpc"
 	"github.com/rootfence/rootfence/token"
 )
 
@@ -177,7 +177,7 @@ func badEffects(u *user, f *fixture) {
 	})).fails(u, reason.TooLarge)
 	stream := got(u.tickets.Stream(u.Context())).ok(u)
 	got(0, stream.Send(commits("", 0, limits.CallsPerBatch+1, same(f.wide.Token)))).ok(u)
-	got(0, rpc.FromGRPC(got(stream.Recv()).err)).fails(u, reason.TooLarge, "batch")
+	got(0, stockgrpc.Error(got(stream.Recv()).err)).fails(u, reason.TooLarge, "batch")
 }
 
 func badRevokes(u *user, f *fixture) {

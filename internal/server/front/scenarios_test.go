@@ -15,8 +15,8 @@ import (
 	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/internal/dev/standin"
 	"github.com/rootfence/rootfence/internal/wire/permitid"
-	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/stockgrpc"
 )
 
 func lifeOfARoot(u *user) {
@@ -348,7 +348,7 @@ func blockRacesForItsID(u *user) {
 		other.Wait()
 		blocks := got(u.authority.ListBlocks(u.ctx, &apiv1.ListBlocksRequest{})).ok(u).Blocks
 		stands := slices.ContainsFunc(blocks, func(b *apiv1.Block) bool { return b.Labels["owner"] == id })
-		if refused := reason.Of(rpc.FromGRPC(err)) == reason.KeyReused; stands && refused || !stands && err == nil {
+		if refused := reason.Of(stockgrpc.Error(err)) == reason.KeyReused; stands && refused || !stands && err == nil {
 			u.Fatalf("the call got %v, and its block stands: %t", err, stands)
 		}
 	}

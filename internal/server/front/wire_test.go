@@ -22,6 +22,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/stockgrpc"
 )
 
 // deadline bounds one wait, and patience all the calls of a test.
@@ -37,7 +38,7 @@ type wire struct {
 func dial(t testing.TB, url string, asJSON bool, options ...grpc.DialOption) wire {
 	t.Helper()
 	options = append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	conn, err := grpc.NewClient(strings.TrimPrefix(url, "http://"), append(rpc.DialOptions(), options...)...)
+	conn, err := grpc.NewClient(strings.TrimPrefix(url, "http://"), append(stockgrpc.DialOptions(), options...)...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -55,7 +56,7 @@ func (w wire) Invoke(ctx context.Context, method string, request, reply any, _ .
 		header, err = w.postJSON(ctx, method, request.(proto.Message), reply.(proto.Message))
 	} else {
 		var headers metadata.MD
-		err = rpc.FromGRPC(w.ClientConnInterface.Invoke(ctx, method, request, reply, grpc.Header(&headers)))
+		err = stockgrpc.Error(w.ClientConnInterface.Invoke(ctx, method, request, reply, grpc.Header(&headers)))
 		header = strings.Join(headers.Get(reason.Header), ",")
 	}
 	if header != string(reason.Of(err)) {

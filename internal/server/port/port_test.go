@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/wire/rpcserver"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -39,7 +40,7 @@ func servePort(
 ) (address string, stop func()) {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	pool := connlimit.New(connlimit.Limits{Connections: 64, KnownBytes: 16 << 20, AnonymousBytes: 16 << 20})
-	p, rpc := New(listener, security, pool), grpc.NewServer()
+	p, rpc := New(listener, security, pool), rpcserver.NewGRPCServer(func(string, error) {}, rpcserver.Callers{})
 	p.timeout = timeout
 	grpc_health_v1.RegisterHealthServer(rpc, health.NewServer())
 	ctx, cancel := context.WithCancel(context.Background())

@@ -23,7 +23,7 @@ const (
 	maxResponse = 64 << 10
 )
 
-// ErrNotServed says that the server, or a balancer before it, does not speak frames. Use gRPC on a new connection.
+// ErrNotServed says that the server, or a balancer before it, does not speak frames.
 var ErrNotServed = errors.New("the server does not speak frames")
 
 // Upgrade starts frames on a new connection, whose TLS must offer "http/1.1" or no protocol. The key may be empty.

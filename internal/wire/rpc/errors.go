@@ -1,13 +1,10 @@
 package rpc
 
 import (
-	"context"
-	"errors"
 	"net/http"
 	"strings"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/reason"
@@ -59,44 +56,4 @@ func Detail(err error) *apiv1.Error {
 	e := reason.ToProto(err)
 	e.Message = strings.ToValidUTF8(e.Message, "\uFFFD")
 	return e
-}
-
-// FromGRPC returns a client's error as a *reason.Error, or nil for nil.
-//
-// It speaks of the one call or message that failed. When a stream breaks, the
-// calls that were already sent on it are OUTCOME_UNKNOWN, whatever this says.
-func FromGRPC(err error) error {
-	if _, has := errors.AsType[*reason.Error](err); has || err == nil {
-		return err
-	}
-	s := status.Convert(err)
-	for _, d := range s.Details() {
-		if e, ok := d.(*apiv1.Error); ok && e.Reason != "" {
-			return reason.FromProto(e)
-		}
-	}
-	switch {
-	case s.Code() == codes.Unavailable && neverConnected(s.Message()):
-		return reason.Unavailable.Errorf("the node cannot be reached (%s); try again, or try another node", s.Message())
-	case s.Code() == codes.ResourceExhausted && strings.Contains(s.Message(), "trying to send message larger than max"):
-		return reason.TooLarge.Errorf("the request was not sent (%s); split it", s.Message())
-	case s.Code() == codes.Internal &&
-		strings.Contains(s.Message(), "error while marshaling: string field contains invalid UTF-8"):
-		return reason.Invalid.Errorf("the request was not sent, because a text field is not UTF-8; send plain text")
-	case s.Code() == codes.Unimplemented:
-		return reason.NotFound.Errorf("the server does not know this call (%s); check the node's URL and version",
-			s.Message())
-	case s.Code() == codes.Canceled || errors.Is(err, context.Canceled):
-		return reason.OutcomeUnknown.Errorf("the call was canceled before its answer came; try again with the same key")
-	}
-	return reason.OutcomeUnknown.Errorf("no answer came (%s); try again with the same key", s.Message())
-}
-
-// neverConnected recognizes the ways in which grpc-go fails to open a
-// connection. It has no error type for them. If a release rewords one, the
-// error becomes OUTCOME_UNKNOWN, which is safe.
-func neverConnected(message string) bool {
-	return strings.Contains(message, "transport: Error while dialing") ||
-		strings.Contains(message, "transport: authentication handshake failed") ||
-		strings.Contains(message, "error reading server preface")
 }

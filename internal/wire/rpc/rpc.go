@@ -10,10 +10,7 @@ import (
 	"context"
 	"strings"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
-
-	"github.com/rootfence/rootfence/internal/wire/limits"
 )
 
 const (
@@ -21,17 +18,6 @@ const (
 	ServiceHeader = "Rootfence-Service"
 	// KeyHeader carries "Bearer KEY".
 	KeyHeader = "Authorization"
-
-	// maxReply bounds what a client accepts, as a message or as an error's
-	// details: the state of every epoch in the largest revoke fits.
-	maxReply   = 256 << 20
-	bufferSize = 128 << 10
-)
-
-// Both ends use these windows. Fixed ones turn off gRPC's bandwidth probes, which cost a ping for nearly every batch.
-const (
-	StreamWindow     = 4 << 20
-	ConnectionWindow = 16 << 20
 )
 
 // Header returns ServiceHeader or KeyHeader of the request that is being served, under gRPC or Connect.
@@ -52,16 +38,4 @@ func BearerKey(authorization string) string {
 		return ""
 	}
 	return strings.TrimSpace(key)
-}
-
-// DialOptions returns the sizes that a gRPC client of a node needs. It sets no credentials.
-func DialOptions() []grpc.DialOption {
-	return []grpc.DialOption{
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReply), grpc.MaxCallSendMsgSize(limits.Message)),
-		grpc.WithMaxHeaderListSize(maxReply),
-		grpc.WithStaticStreamWindowSize(StreamWindow),
-		grpc.WithStaticConnWindowSize(ConnectionWindow),
-		grpc.WithReadBufferSize(bufferSize),
-		grpc.WithWriteBufferSize(bufferSize),
-	}
 }

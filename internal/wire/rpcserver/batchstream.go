@@ -19,11 +19,6 @@ import (
 // shortestDismissed keeps a stream from ending often, since its caller cannot know what became of the unread calls.
 const shortestDismissed = 5 * time.Second
 
-// encoded is a message that gRPC passes on as it is. One that is received lives until release.
-type encoded struct{ bytes *[]byte }
-
-func (e *encoded) release() { (&outbox{frames: e.bytes}).empty() }
-
 // batchStream is a gRPC stream of either kind of batch. It is an intake.Caller.
 type batchStream struct {
 	grpc.ServerStream
@@ -49,7 +44,7 @@ func (s *Server) serveBatches(kind framing.Kind, stream grpc.ServerStream) error
 	defer b.unsent.Release()
 	defer b.end(io.EOF)
 	defer context.AfterFunc(s.config.Life, func() { b.end(errStopping) })()
-	// The reader ends with the stream, which gRPC closes when this function returns.
+	// The reader ends with the stream, which is closed when this function returns.
 	go func() {
 		service := cmp.Or(rpc.Header(ctx, rpc.ServiceHeader), s.config.Service)
 		batch := intake.Batch{Conn: connlimit.FromContext(ctx), Key: rpc.Key(ctx), InOrder: true}
@@ -59,9 +54,7 @@ func (s *Server) serveBatches(kind framing.Kind, stream grpc.ServerStream) error
 			err = b.read(kind, &batch, s.take)
 			why := s.config.Callers.WhyEndStreams
 			if why != nil && err == nil && time.Since(began) > shortestDismissed {
-				if err = why(); err != nil {
-					sayGoAway(ctx)
-				}
+				err = why()
 			}
 		}
 		b.end(err)
@@ -95,13 +88,23 @@ func (b *batchStream) read(kind framing.Kind, batch *intake.Batch, take func(*in
 func (b *batchStream) owe(calls []intake.Call) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for b.ended == nil && (b.weight > framing.FirstCredit || len(b.out.bytes()) > maxUnsent) {
+	if b.isFull() {
+		// Meanwhile the caller can fill the stream's window, which net/http keeps uncounted.
+		ahead := connlimit.FromContext(b.Context()).HoldWork()
+		defer ahead.Release()
+		ahead.Set(streamWindow)
+	}
+	for b.isFull() {
 		b.toRead.Wait()
 	}
 	for i := 0; i < len(calls) && b.ended == nil; i++ {
 		b.calls, b.weight = b.calls+1, b.weight+framing.Weigh(len(calls[i].Request))
 	}
 	return b.ended
+}
+
+func (b *batchStream) isFull() bool {
+	return b.ended == nil && (b.weight > framing.FirstCredit || len(b.out.bytes()) > maxUnsent)
 }
 
 // write sends the next answers. It fails once the stream has ended and every call is answered.

@@ -70,11 +70,7 @@ func exchange(t *testing.T, address, method, encoding string, data []byte) (answ
 
 func TestABrokenMessageIsRefusedWithAReasonAfterEarlierAnswers(t *testing.T) {
 	pool := connlimit.New(connlimit.Limits{Connections: 64, AnonymousBytes: 1 << 30})
-	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	server := NewGRPCServer(func(string, error) {}, Callers{})
-	apiv1.RegisterSinkServer(server, last{})
-	go func() { _ = server.Serve(meteredListener{pool.Listener(listener), time.Hour}) }()
-	defer server.Stop()
+	address := serveSink(t, last{}, pool, time.Hour)
 	const whole, compressed = "\x00\x00\x00\x00\x00", "\x01\x00\x00\x00\x01x"
 	for name, test := range map[string]struct {
 		method, encoding, data string
@@ -86,9 +82,10 @@ func TestABrokenMessageIsRefusedWithAReasonAfterEarlierAnswers(t *testing.T) {
 		"a flag and no encoding": {"Stream", "identity", whole + compressed, true},
 		"gzip later in a stream": {"Stream", "gzip", whole + compressed, true},
 		"gzip first in a stream": {"Stream", "gzip", compressed, false},
+		"a call with no message": {"Commit", "identity", "", false},
 		"gzip in a call":         {"Commit", "gzip", compressed, false},
 	} {
-		answered, why := exchange(t, listener.Addr().String(), test.method, test.encoding, []byte(test.data))
+		answered, why := exchange(t, address, test.method, test.encoding, []byte(test.data))
 		if answered != test.answered || why != reason.Invalid {
 			t.Errorf("%s: the reason is %q, and an earlier answer came: %v", name, why, answered)
 		}

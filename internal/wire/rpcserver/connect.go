@@ -101,8 +101,7 @@ func (s *ConnectServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	memory := connlimit.FromContext(r.Context()).Hold(0)
 	defer memory.Release()
 	// The copy gets another body. The server must keep its own, to know whether that was read.
-	call := r.WithContext(metadata.NewIncomingContext(r.Context(), metadata.Pairs(
-		rpc.KeyHeader, r.Header.Get(rpc.KeyHeader), rpc.ServiceHeader, r.Header.Get(rpc.ServiceHeader))))
+	call := r.WithContext(withHeaders(r))
 	if err == nil {
 		err = countBody(call, memory)
 	}
@@ -116,6 +115,12 @@ func (s *ConnectServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	refusal := &wholeReply{ResponseWriter: w}
 	_ = s.errors.Write(refusal, r, toConnect(err)) // it only writes to memory
 	refusal.sendAndDrain(r)
+}
+
+// withHeaders returns the request's context, with the headers that rpc.Header gives to handlers.
+func withHeaders(r *http.Request) context.Context {
+	return metadata.NewIncomingContext(r.Context(), metadata.Pairs(
+		rpc.KeyHeader, r.Header.Get(rpc.KeyHeader), rpc.ServiceHeader, r.Header.Get(rpc.ServiceHeader)))
 }
 
 // route refuses what the Connect library would refuse without a reason.

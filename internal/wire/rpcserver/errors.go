@@ -5,21 +5,11 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connectproto"
-	"google.golang.org/grpc/status"
 
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 )
-
-func toGRPC(err error) error {
-	e := rpc.Detail(err)
-	plain := status.New(rpc.Code(reason.Reason(e.Reason)), e.Message)
-	if detailed, err := plain.WithDetails(e); err == nil {
-		return detailed.Err()
-	}
-	return plain.Err()
-}
 
 func toConnect(err error) *connect.Error {
 	e := rpc.Detail(err)

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
@@ -18,24 +17,9 @@ import (
 var errTooManyCalls = reason.Overloaded.Errorf(
 	"this connection has %d calls open; wait for one to end, and try again", maxStreams)
 
-// frameMethod serves a Call frame. It returns the response, or nil after a stream.
-type frameMethod func(*frameCall) (any, error)
-
-func unaryFrameMethod(handle grpc.MethodHandler, implementation any) frameMethod {
-	return func(c *frameCall) (any, error) { return handle(implementation, c.ctx, c.RecvMsg, nil) }
-}
-
-func streamFrameMethod(stream grpc.StreamDesc, implementation any) frameMethod {
-	return func(c *frameCall) (any, error) {
-		if stream.ClientStreams {
-			return nil, reason.Invalid.Errorf("%s takes batches; send those in frames of their own", stream.StreamName)
-		}
-		return nil, stream.Handler(implementation, c)
-	}
-}
-
 // frameCall is a call that came in a Call frame. It has a goroutine, and is its handler's grpc.ServerStream.
 type frameCall struct {
+	noHeaders
 	conn    *frameConn
 	id      uint32
 	ctx     context.Context
@@ -60,10 +44,12 @@ func (c *frameConn) startCall(id uint32, body []byte) error {
 	if c.calls[id] != nil {
 		return reason.Invalid.Errorf("two open calls have the id %d; give each its own", id)
 	}
-	config, method := &c.server.config, c.server.methods[head.Method]
+	config, method := &c.server.config, c.server.GRPC.methods[head.Method]
 	switch err = cmp.Or(c.leaving, config.Callers.allow(head.Method)); {
-	case method == nil:
+	case method.serve == nil:
 		err, head.Method = errNoSuchCall(head.Method), unknownMethod
+	case method.takesBatches:
+		err = reason.Invalid.Errorf("%s takes batches; send those in frames of their own", head.Method)
 	case len(request) > limits.Message:
 		err = errTooLarge
 	case len(c.calls) >= maxStreams && !config.Callers.knowsKey(c.key):
@@ -93,7 +79,7 @@ func (c *frameConn) startCall(id uint32, body []byte) error {
 	go func() {
 		defer memory.Release()
 		defer c.limited.AddWork(-callCost)
-		response, err := method(call)
+		response, err := method.serve(call)
 		config.Observe(head.Method, err)
 		if why := config.Callers.whyDismiss(ctx); why != nil {
 			c.goAway(why)
@@ -139,6 +125,9 @@ func (f *frameCall) finish(response any, err error) {
 }
 
 func encodeReply(message any) ([]byte, error) {
+	if ready, ok := message.(*encoded); ok {
+		return *ready.bytes, nil
+	}
 	body, err := proto.Marshal(message.(proto.Message))
 	if len(body) > framing.MaxReply {
 		return nil, reason.OutcomeUnknown.Errorf("the reply has more than %d bytes; ask for less", framing.MaxReply)
@@ -147,12 +136,7 @@ func encodeReply(message any) ([]byte, error) {
 }
 
 func (f *frameCall) RecvMsg(into any) error {
-	callers := f.conn.server.config.Callers
-	if err := callers.queueFor(f.ctx).unmarshalBinary(f.request, into.(proto.Message)); err != nil {
-		return unreadable(err)
-	}
-	callers.identifyByToken(f.ctx, into)
-	return nil
+	return f.conn.server.config.Callers.decode(f.ctx, f.request, into.(proto.Message))
 }
 
 func (f *frameCall) SendMsg(item any) error {
@@ -187,8 +171,3 @@ func (f *frameCall) sendInWindow(item []byte) bool {
 }
 
 func (f *frameCall) Context() context.Context { return f.ctx }
-
-// Frames carry no headers of a reply.
-func (*frameCall) SetHeader(metadata.MD) error  { return nil }
-func (*frameCall) SendHeader(metadata.MD) error { return nil }
-func (*frameCall) SetTrailer(metadata.MD)       {}

@@ -12,9 +12,9 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/framing"
-	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
+	"github.com/rootfence/rootfence/test/stockgrpc"
 )
 
 func (*frameRig) OpenToken(context.Context, *apiv1.OpenTokenRequest) (*apiv1.OpenTokenResponse, error) {
@@ -38,11 +38,11 @@ func TestAHandlersPanicEndsOnlyItsCall(t *testing.T) {
 
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { _ = r.server.GRPC.Serve(listener) }()
-	defer r.server.GRPC.Stop()
+	defer r.server.GRPC.Close()
 	conn := must.Get(grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials())))
 	defer conn.Close()
 	_, err = apiv1.NewSinkClient(conn).OpenToken(t.Context(), &apiv1.OpenTokenRequest{})
-	if reason.Of(rpc.FromGRPC(err)) != reason.OutcomeUnknown {
+	if reason.Of(stockgrpc.Error(err)) != reason.OutcomeUnknown {
 		t.Errorf("a call over gRPC got %v", err)
 	}
 }

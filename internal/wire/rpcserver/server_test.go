@@ -23,6 +23,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/rpcserver"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/stockgrpc"
 )
 
 // echo fails with the reason that a Commit's key names, and otherwise returns the caller's headers.
@@ -65,7 +66,7 @@ func serveGRPC(t *testing.T, sink apiv1.SinkServer) (server *rpcserver.GRPCServe
 	server = rpcserver.NewGRPCServer(func(string, error) {}, rpcserver.Callers{})
 	apiv1.RegisterSinkServer(server, sink)
 	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(server.Stop)
+	t.Cleanup(func() { server.Close() })
 	return server, listener.Addr().String()
 }
 
@@ -91,8 +92,8 @@ func TestGRPCFailuresCarryTheirReason(t *testing.T) {
 		"no such method": {"/rootfence.v1.Sink/Comit", &apiv1.CommitRequest{}, reason.NotFound},
 	} {
 		var header, trailer metadata.MD
-		err := rpc.FromGRPC(conn.Invoke(t.Context(), c.method, c.request, &apiv1.CommitResponse{}, grpc.Header(&header),
-			grpc.Trailer(&trailer)))
+		err := stockgrpc.Error(conn.Invoke(t.Context(), c.method, c.request, &apiv1.CommitResponse{},
+			grpc.Header(&header), grpc.Trailer(&trailer)))
 		for where, got := range map[string]string{
 			"details": string(reason.Of(err)), "header": strings.Join(header.Get(reason.Header), ","),
 			"trailer": strings.Join(trailer.Get(reason.Header), ","),
@@ -113,7 +114,7 @@ func TestGRPCHeadersAndDetails(t *testing.T) {
 		t.Errorf("the server saw %v (%v)", reply, err)
 	}
 	_, err := sink.Commit(ctx, &apiv1.CommitRequest{Key: "IN_PROGRESS"})
-	e, ok := errors.AsType[*reason.Error](rpc.FromGRPC(err))
+	e, ok := errors.AsType[*reason.Error](stockgrpc.Error(err))
 	if !ok || e.Message != "cause; next step" || len(e.Rebound) != 1 {
 		t.Errorf("the details were lost: %#v", e)
 	}
@@ -135,8 +136,9 @@ func TestOnlyACallThatWasNeverSentDidNothing(t *testing.T) {
 	h := hanging{called: make(chan struct{})}
 	server, address := serveGRPC(t, h)
 	commit := func(r *apiv1.CommitRequest, options ...grpc.DialOption) error {
-		_, err := apiv1.NewSinkClient(dial(t, address, append(rpc.DialOptions(), options...)...)).Commit(t.Context(), r)
-		return rpc.FromGRPC(err)
+		conn := dial(t, address, append(stockgrpc.DialOptions(), options...)...)
+		_, err := apiv1.NewSinkClient(conn).Commit(t.Context(), r)
+		return stockgrpc.Error(err)
 	}
 	refuse := grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
 		return nil, errors.New("refused")
@@ -152,7 +154,7 @@ func TestOnlyACallThatWasNeverSentDidNothing(t *testing.T) {
 	}
 	go func() {
 		<-h.called
-		server.Stop()
+		server.Close()
 	}()
 	if err := commit(&apiv1.CommitRequest{}); reason.Of(err) != reason.OutcomeUnknown {
 		t.Errorf("when the server dies with the call: %v", err)
@@ -182,7 +184,7 @@ func TestAFullBacklogRefusesOnlyWhatWouldWait(t *testing.T) {
 	small, large := &apiv1.CommitRequest{}, &apiv1.CommitRequest{Payload: make([]byte, 64<<10)}
 	unary := func(request *apiv1.CommitRequest) reason.Reason {
 		_, err := sink.Commit(t.Context(), request)
-		return reason.Of(rpc.FromGRPC(err))
+		return reason.Of(stockgrpc.Error(err))
 	}
 	overConnect := func(contentType string, marshal func(
 		proto.Message,
@@ -206,7 +208,7 @@ func TestAFullBacklogRefusesOnlyWhatWouldWait(t *testing.T) {
 		if _, err = stream.Recv(); errors.Is(err, io.EOF) {
 			return ""
 		}
-		return reason.Of(rpc.FromGRPC(err))
+		return reason.Of(stockgrpc.Error(err))
 	}
 	for name, c := range map[string]struct{ got, want reason.Reason }{
 		"large, over gRPC":       {unary(large), reason.Overloaded},

@@ -11,6 +11,7 @@ import (
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/dev/drill/raw"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
+	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -104,7 +105,7 @@ type rawEffects struct {
 	service *service
 }
 
-func (rawEffects) Method() string { return apiv1.Sink_Stream_FullMethodName }
+func (rawEffects) Kind() framing.Kind { return framing.SinkBatch }
 
 func (p rawEffects) effect(call raw.Call) *record.Effect {
 	return p.rec.Effects.At(record.EffectID(call))
@@ -160,7 +161,7 @@ func (p rawEffects) Lost(call raw.Call) {
 // rawSpawns is the raw.Protocol of spawns.
 type rawSpawns struct{ *Generator }
 
-func (rawSpawns) Method() string { return apiv1.Authority_SpawnStream_FullMethodName }
+func (rawSpawns) Kind() framing.Kind { return framing.SpawnBatch }
 
 func (p rawSpawns) carrier(call raw.Call) *record.Carrier {
 	return p.rec.Carriers.At(record.CarrierID(call))

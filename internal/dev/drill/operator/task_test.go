@@ -4,15 +4,14 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"sync"
 	"testing"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/dev/drill/record"
-	"github.com/rootfence/rootfence/internal/wire/rpcserver"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/fakenode"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -52,12 +51,10 @@ func (hastyNode) GetCertificate(_ context.Context, r *apiv1.RootEpoch) (*apiv1.G
 func TestEveryOrderShowsAnAcknowledgedRootWithoutAFinalCertificate(t *testing.T) {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	node := hastyNode{url: "http://" + listener.Addr().String()}
-	server := rpcserver.NewGRPCServer(func(string, error) {}, rpcserver.Callers{})
+	server := fakenode.New(t, nil)
 	apiv1.RegisterAuthorityServer(server, node)
 	apiv1.RegisterClusterServer(server, node)
-	var serving sync.WaitGroup
-	serving.Go(func() { _ = server.Serve(listener) })
-	t.Cleanup(func() { server.Stop(); serving.Wait() })
+	server.Serve(listener)
 	c := must.Get(client.New(t.Context(), client.Config{URLs: []string{node.url}, Key: "secret"}))
 	defer c.Close()
 

@@ -125,8 +125,7 @@ func (l *Lane) end(calls []Call, how func(Call)) {
 func (l *Lane) run() {
 	streams := 0
 	addStream := func() {
-		nth := streams
-		l.pool.running.Go(func() { l.write(nth) })
+		l.pool.running.Go(l.write)
 		streams++
 	}
 	for range fewestStreams {
@@ -159,7 +158,7 @@ func (l *Lane) handOut(batches []batch) []batch {
 }
 
 // write keeps one stream open to the leader, and sends it batches.
-func (l *Lane) write(nth int) {
+func (l *Lane) write() {
 	var s *stream
 	for {
 		select {
@@ -167,7 +166,7 @@ func (l *Lane) write(nth int) {
 			return
 		case calls := <-l.batches:
 			for !s.send(calls) {
-				if s = l.open(nth); s == nil {
+				if s = l.open(); s == nil {
 					l.end(calls, l.protocol.Unsent)
 					break
 				}

@@ -1,29 +1,26 @@
-// Package raw sends batched calls over bare gRPC streams, as a client with no manners would.
+// Package raw sends batched calls in bare frames, as a client with no manners would.
 //
-// It has no throttle, no retry and no limit on unanswered calls, and it pays no heed to a refusal. Every stream
-// mixes the roots of its group. When a node stops reading a stream, it opens another.
+// It has no throttle, no retry and no limit on unanswered calls, and it pays no heed to a refusal. Every stream is
+// a connection, and mixes the roots of its group. When a node stops reading a stream, it opens another.
 package raw
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
-	"fmt"
+	"io"
+	"net"
 	"net/url"
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
-
 	"github.com/rootfence/rootfence/internal/base/pause"
-	"github.com/rootfence/rootfence/internal/wire/rpc"
+	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// connectionsPerNode is how many connections a node's streams are spread over.
-const connectionsPerNode = 8
+const readBuffer = 64 << 10
 
 // Call is the caller's number for a call.
 type Call = uint32
@@ -31,8 +28,8 @@ type Call = uint32
 // Protocol is one kind of stream, and what becomes of its calls. Its methods run on many goroutines.
 // Each call ends once: in Unsent, in Decode or in Lost.
 type Protocol interface {
-	// Method is the stream's full gRPC name.
-	Method() string
+	// Kind is that of the stream's batches.
+	Kind() framing.Kind
 	// Encode returns a batch of the calls, with ids that count up from first.
 	Encode(calls []Call, first uint64) ([]byte, error)
 	// Decode ends the calls that a message answers, and returns its hints about leaders.
@@ -54,15 +51,9 @@ type Pool struct {
 	// taken counts the calls that have left their lanes' queues, or are about to, and have not ended.
 	taken atomic.Int64
 
-	mu          sync.Mutex
-	lanes       []*Lane
-	connections map[connection]*grpc.ClientConn
-	counts      Counts
-}
-
-type connection struct {
-	node topology.NodeID
-	nth  int
+	mu     sync.Mutex
+	lanes  []*Lane
+	counts Counts
 }
 
 // Counts says how the streams fared.
@@ -75,7 +66,7 @@ type Counts struct {
 
 // NewPool returns a pool that connects when it has a call to make. Close it.
 func NewPool(ctx context.Context, routes *topology.Map, config *tls.Config) *Pool {
-	p := &Pool{routes: routes, tls: config, connections: map[connection]*grpc.ClientConn{}}
+	p := &Pool{routes: routes, tls: config}
 	p.ctx, p.stop = context.WithCancel(ctx)
 	return p
 }
@@ -98,7 +89,7 @@ func (p *Pool) busy() bool {
 	return p.taken.Load() > 0
 }
 
-// Close ends every call that is still open, and then the connections.
+// Close ends every call that is still open, and the connections.
 func (p *Pool) Close() Counts {
 	p.stop()
 	p.running.Wait()
@@ -106,9 +97,6 @@ func (p *Pool) Close() Counts {
 	defer p.mu.Unlock()
 	for _, l := range p.lanes {
 		l.giveUp(l.take(nil))
-	}
-	for _, conn := range p.connections {
-		_ = conn.Close() // It fails only when it is closed already.
 	}
 	return p.counts
 }
@@ -125,48 +113,23 @@ func (p *Pool) note(count *int, err error) {
 	}
 }
 
-func (p *Pool) connect(to connection) (*grpc.ClientConn, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if conn := p.connections[to]; conn != nil {
-		return conn, nil
-	}
-	address, err := url.Parse(p.routes.Node(to.node).GetUrl())
+// connect starts frames on a new connection, which is closed when ctx ends.
+func (p *Pool) connect(ctx context.Context, node topology.NodeID) (io.Writer, *framing.Reader, error) {
+	address, err := url.Parse(p.routes.Node(node).GetUrl())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	security := insecure.NewCredentials()
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address.Host)
+	if err != nil {
+		return nil, nil, err
+	}
+	context.AfterFunc(ctx, func() { socket.Close() })
+	conn := socket
 	if address.Scheme == "https" {
-		security = credentials.NewTLS(p.tls)
+		config := cmp.Or(p.tls.Clone(), &tls.Config{})
+		config.ServerName, config.NextProtos = cmp.Or(config.ServerName, address.Hostname()), nil
+		conn = tls.Client(socket, config)
 	}
-	conn, err := grpc.NewClient("passthrough:///"+address.Host, append(rpc.DialOptions(),
-		grpc.WithTransportCredentials(security), grpc.WithNoProxy(),
-		grpc.WithDefaultCallOptions(grpc.ForceCodec(bytesCodec{})))...)
-	if err != nil {
-		return nil, fmt.Errorf("dial %s: %w", address, err)
-	}
-	p.connections[to] = conn
-	return conn, nil
-}
-
-// bytesCodec leaves encoding to the Protocol.
-type bytesCodec struct{}
-
-var errNotBytes = errors.New("a raw stream carries only bytes")
-
-func (bytesCodec) Name() string { return "proto" }
-
-func (bytesCodec) Marshal(message any) ([]byte, error) {
-	if encoded, ok := message.([]byte); ok {
-		return encoded, nil
-	}
-	return nil, errNotBytes
-}
-
-func (bytesCodec) Unmarshal(data []byte, message any) error {
-	if to, ok := message.(*[]byte); ok {
-		*to = data
-		return nil
-	}
-	return errNotBytes
+	early, err := framing.Upgrade(conn, address.Host, "")
+	return conn, framing.NewReader(io.MultiReader(bytes.NewReader(early), conn), readBuffer, framing.MaxReply), err
 }

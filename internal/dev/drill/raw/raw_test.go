@@ -2,14 +2,15 @@ package raw
 
 import (
 	"encoding/binary"
-	"net"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
-	"google.golang.org/grpc"
-
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -19,9 +20,9 @@ type ids struct {
 	answered, unsent, lost atomic.Int64
 }
 
-func (*ids) Method() string { return "/test.Echo/Stream" }
-func (p *ids) Unsent(Call)  { p.unsent.Add(1) }
-func (p *ids) Lost(Call)    { p.lost.Add(1) }
+func (*ids) Kind() framing.Kind { return framing.SinkBatch }
+func (p *ids) Unsent(Call)      { p.unsent.Add(1) }
+func (p *ids) Lost(Call)        { p.lost.Add(1) }
 
 func (p *ids) Encode(calls []Call, first uint64) (message []byte, _ error) {
 	for i := range calls {
@@ -39,19 +40,22 @@ func (p *ids) Decode(message []byte, claim func(uint64) (Call, bool)) (map[uint3
 	return nil, nil
 }
 
-// serve returns a lane to a node that gives each stream to the handler.
-func serve(t *testing.T, protocol Protocol, handler func(grpc.ServerStream) error) *Lane {
+// serve returns a lane to a node that gives each stream to the handler, and closes it when that returns.
+func serve(t *testing.T, protocol Protocol, handler func(io.Writer, *framing.Reader)) *Lane {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	server := grpc.NewServer(grpc.ForceServerCodec(bytesCodec{}),
-		grpc.UnknownServiceHandler(func(_ any, s grpc.ServerStream) error { return handler(s) }))
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(server.Stop)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		conn, _, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		defer conn.Close()
+		_, _ = io.WriteString(conn, framing.Accepted)
+		handler(conn, framing.NewReader(conn, readBuffer, framing.MaxRequest))
+	}))
+	t.Cleanup(server.Close)
 	routes, err := topology.New(&apiv1.ClusterMap{
-		Nodes: []*apiv1.Node{{Id: 1, Name: "node", Url: "http://" + listener.Addr().String()}},
+		Nodes: []*apiv1.Node{{Id: 1, Name: "node", Url: server.URL}},
 		Groups: []*apiv1.Group{
 			{Id: 1, Name: "control", Kind: topology.KindControl, Members: []uint64{1}},
 			{
@@ -70,15 +74,15 @@ func TestEachCallEndsOnce(t *testing.T) {
 	const calls = 50 * batchCalls
 	var streams atomic.Int64
 	protocol := new(ids)
-	lane := serve(t, protocol, func(s grpc.ServerStream) error {
-		var message []byte
+	lane := serve(t, protocol, func(to io.Writer, from *framing.Reader) {
 		if streams.Add(1) == 1 {
-			return s.RecvMsg(&message) // The first stream ends with no answer.
+			_, _ = from.Next() // The first stream ends with no answer.
+			return
 		}
-		for s.RecvMsg(&message) == nil {
-			_, _ = s.SendMsg(message), s.SendMsg(message)
+		for batch, err := from.Next(); err == nil; batch, err = from.Next() {
+			answers := framing.Append(nil, framing.SinkAnswers, 0, batch.Body)
+			_, _ = to.Write(append(answers, answers...))
 		}
-		return nil
 	})
 	for call := range Call(calls) {
 		lane.Offer(call, 0)
@@ -95,10 +99,9 @@ func TestANodeThatStopsReadingGetsMoreStreams(t *testing.T) {
 	const calls = 4 * fewestStreams
 	streams := make(chan struct{}, mostStreams)
 	protocol := &ids{padding: batchBytes}
-	lane := serve(t, protocol, func(s grpc.ServerStream) error {
+	lane := serve(t, protocol, func(io.Writer, *framing.Reader) {
 		streams <- struct{}{}
-		<-s.Context().Done()
-		return nil
+		<-t.Context().Done()
 	})
 	for call := range Call(calls) {
 		lane.Offer(call, batchBytes)

@@ -2,23 +2,22 @@ package raw
 
 import (
 	"context"
-	"errors"
 	"io"
 	"math"
 	"slices"
 	"sync"
 
-	"google.golang.org/grpc"
-
+	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // answered takes the place of a call that has its answer.
 const answered Call = math.MaxUint32
 
-// stream is one gRPC stream. Its calls' ids count up from 1.
+// stream is one connection. Its calls' ids count up from 1.
 type stream struct {
-	grpc.ClientStream
+	to     io.Writer
+	from   *framing.Reader
 	lane   *Lane
 	node   topology.NodeID
 	cancel context.CancelFunc
@@ -27,20 +26,17 @@ type stream struct {
 	// pending starts with the oldest unanswered call, whose id is first.
 	pending []Call
 	first   uint64
-	ended   bool
+	// ended takes no more calls. The connection is closed once the pending ones are answered.
+	ended bool
 }
 
 // open returns a stream to the group's leader, or nil if there can be none just now.
-func (l *Lane) open(nth int) *stream {
+func (l *Lane) open() *stream {
 	p, node := l.pool, topology.NodeID(l.leader.Load())
 	ctx, cancel := context.WithCancel(p.ctx)
 	s := &stream{lane: l, node: node, cancel: cancel, first: 1}
-	conn, err := p.connect(connection{node, nth % connectionsPerNode})
-	if err == nil {
-		s.ClientStream, err = conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true},
-			l.protocol.Method())
-	}
-	if err != nil {
+	var err error
+	if s.to, s.from, err = p.connect(ctx, node); err != nil {
 		cancel()
 		p.note(&p.counts.Failed, err)
 		l.leave(node)
@@ -57,7 +53,7 @@ func (s *stream) send(calls []Call) bool {
 		return false
 	}
 	if uint64(s.node) != s.lane.leader.Load() {
-		_ = s.CloseSend() // It never fails, and the answers still come.
+		s.retire()
 		return false
 	}
 	s.mu.Lock()
@@ -74,8 +70,23 @@ func (s *stream) send(calls []Call) bool {
 		s.cancel()
 		return true
 	}
-	_ = s.SendMsg(message) // A failure ends the stream, and receive hears why.
+	// A failure ends the stream, and receive hears why.
+	_, _ = s.to.Write(framing.Append(nil, s.lane.protocol.Kind(), 0, message))
 	return true
+}
+
+func (s *stream) retire() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ended = true
+	s.closeIfDone()
+}
+
+// closeIfDone needs the lock.
+func (s *stream) closeIfDone() {
+	if s.ended && len(s.pending) == 0 {
+		s.cancel()
+	}
 }
 
 func (s *stream) receive() {
@@ -83,16 +94,20 @@ func (s *stream) receive() {
 	l := s.lane
 	var err error
 	for err == nil {
-		var message []byte
-		if err = s.RecvMsg(&message); err == nil {
-			err = s.take(message)
+		var frame framing.Frame
+		switch frame, err = s.from.Next(); {
+		case err != nil:
+		case frame.Kind == framing.GoingAway:
+			s.retire()
+		case frame.Kind == l.protocol.Kind().Answers():
+			err = s.take(slices.Clone(frame.Body))
 		}
-	}
-	if !errors.Is(err, io.EOF) {
-		l.pool.note(&l.pool.counts.Broken, err)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.ended || len(s.pending) > 0 {
+		l.pool.note(&l.pool.counts.Broken, err)
+	}
 	s.ended = true
 	l.end(slices.DeleteFunc(s.pending, func(call Call) bool { return call == answered }), l.protocol.Lost)
 }
@@ -113,6 +128,7 @@ func (s *stream) take(message []byte) error {
 	for len(s.pending) > 0 && s.pending[0] == answered {
 		s.pending, s.first = s.pending[1:], s.first+1
 	}
+	s.closeIfDone()
 	if leader := leaders[uint32(l.group.ID)]; slices.Contains(l.group.Members, topology.NodeID(leader)) {
 		l.leader.CompareAndSwap(uint64(s.node), leader)
 	}

@@ -222,7 +222,7 @@ func (w *Workload) validateTraffic(p *problems) {
 		within(p, fmt.Sprintf("proxy_services[%d]", i), service, 0, w.Services-1)
 	}
 	p.require(len(w.ProxyServices) == 0 || len(w.Floods)+len(w.Overloads) == 0,
-		"floods and overloads are sent over gRPC, which a proxy does not take; leave out those, or proxy_services")
+		"floods and overloads are sent in frames, which a proxy does not take; leave out those, or proxy_services")
 	logNormal(p, "slow_effect_ms", w.SlowEffect, maxMillis)
 	within(p, "lost_reply_fraction", w.LostReplyFraction, 0, 1)
 }

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
@@ -44,36 +43,24 @@ func (mirror) Stream(s apiv1.Sink_StreamServer) error {
 	}
 }
 
-type meteredListener struct {
-	net.Listener
-	timeout time.Duration
-}
-
-func (l meteredListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return Meter(conn, l.timeout), nil
-}
-
 func smallPool() *connlimit.Pool {
 	return connlimit.New(connlimit.Limits{Connections: 8, AnonymousBytes: 1 << 20})
 }
 
-func serveMirror(t *testing.T, pool *connlimit.Pool, timeout time.Duration) (address string) {
+func serveSink(t *testing.T, sink apiv1.SinkServer, pool *connlimit.Pool, timeout time.Duration) (address string) {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	server := NewGRPCServer(func(string, error) {}, Callers{})
-	apiv1.RegisterSinkServer(server, mirror{})
-	go func() { _ = server.Serve(meteredListener{pool.Listener(listener), timeout}) }()
-	t.Cleanup(server.Stop)
+	server.messageTimeout = timeout
+	apiv1.RegisterSinkServer(server, sink)
+	go func() { _ = server.Serve(pool.Listener(listener)) }()
+	t.Cleanup(func() { server.Close() })
 	return listener.Addr().String()
 }
 
 func TestFinishedCallsLeaveNothingCounted(t *testing.T) {
 	pool := smallPool()
 	plain := grpc.WithTransportCredentials(insecure.NewCredentials())
-	conn := must.Get(grpc.NewClient(serveMirror(t, pool, time.Hour), plain))
+	conn := must.Get(grpc.NewClient(serveSink(t, mirror{}, pool, time.Hour), plain))
 	defer conn.Close()
 	sink := apiv1.NewSinkClient(conn)
 	stream := must.Get(sink.Stream(t.Context()))
@@ -90,11 +77,12 @@ func TestFinishedCallsLeaveNothingCounted(t *testing.T) {
 }
 
 func TestAnUnfinishedMessageIsNotKept(t *testing.T) {
-	conn := must.Get(net.Dial("tcp", serveMirror(t, smallPool(), 50*time.Millisecond)))
+	conn := must.Get(net.Dial("tcp", serveSink(t, mirror{}, smallPool(), 50*time.Millisecond)))
 	defer conn.Close()
 	var block bytes.Buffer
 	headers := hpack.NewEncoder(&block)
-	for name, value := range map[string]string{":method": "POST", ":path": apiv1.Sink_Commit_FullMethodName} {
+	pseudo := map[string]string{":method": "POST", ":scheme": "http", ":path": apiv1.Sink_Commit_FullMethodName}
+	for name, value := range pseudo {
 		must.Get(0, headers.WriteField(hpack.HeaderField{Name: name, Value: value}))
 	}
 	must.Get(0, headers.WriteField(hpack.HeaderField{Name: ":authority", Value: "node"}))
@@ -109,27 +97,6 @@ func TestAnUnfinishedMessageIsNotKept(t *testing.T) {
 	))
 	if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Error("the connection was kept")
-	}
-}
-
-func TestFramesAreFoundHoweverTheyAreSplit(t *testing.T) {
-	var wire bytes.Buffer
-	frames := http2.NewFramer(&wire, nil)
-	must.Get(0, errors.Join(
-		frames.WriteSettings(), frames.WriteData(1, false, make([]byte, 20)),
-		frames.WriteDataPadded(3, false, make([]byte, 7), make([]byte, 30)),
-		frames.WriteDataPadded(3, false, nil, []byte{}), frames.WriteRSTStream(1, http2.ErrCodeCancel),
-	))
-	want := [][2]int{{0, 0}, {1, 20}, {3, 7}, {3, 0}, {1, 4}}
-	for step := 1; step <= wire.Len(); step++ {
-		var scanner frameScanner
-		var got [][2]int
-		for part := range slices.Chunk(wire.Bytes(), step) {
-			scanner.scan(part, func(f http2.FrameHeader, size int) { got = append(got, [2]int{int(f.StreamID), size}) })
-		}
-		if !slices.Equal(got, want) {
-			t.Fatalf("in parts of %d bytes, the streams and sizes are %v", step, got)
-		}
 	}
 }
 
