@@ -37,7 +37,7 @@ func BenchmarkSpawn(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		parent := must.Get(Parse(text))
-		if authority.Verify(parent, Authority) != nil || authority.Verify(parent, services...) != nil {
+		if authority.VerifyParent(parent, services) != nil {
 			b.Fatal("the parent was refused")
 		}
 		authority.Mint(someCarrier, services)
