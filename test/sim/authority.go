@@ -2,12 +2,14 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/spawns"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/sim/history"
@@ -37,26 +39,34 @@ func (w *world) createRoot(name string, afterEpoch uint32, services []string) (r
 
 // spawnChildren gives "child0" only the parent's first service, and any other name them all.
 func (w *world) spawnChildren(parent *history.Carrier, names ...string) ([]*history.Carrier, error) {
-	spawn := &pb.Spawn{Parent: parent.ID.Key()}
+	var specs []*apiv1.CarrierSpec
 	for _, name := range names {
 		spec := &apiv1.CarrierSpec{Name: name, Kind: kindOf(name), Services: parent.Services}
 		if name == "child0" {
 			spec.Services = parent.Services[:1]
 		}
-		spawn.Children = append(spawn.Children, spec)
+		specs = append(specs, spec)
 	}
-	answered := w.history.Spawn(parent, spawn.Children)
-	replies, err := call(w, w.shard(parent.ID.Birth), &pb.Spawns{Spawns: []*pb.Spawn{spawn}})
+	answered := w.history.Spawn(parent, specs)
+	spawn := spawns.Spawn{Parent: parent.ID, Children: spawns.ChildrenOf(specs...)}
+	request := spawns.Request(w.layout.ClusterVersion(), spawn)
+	reply, err := call(w, w.shard(parent.ID.Birth), request)
 	var ids []ident.Carrier
 	if err == nil {
-		err = reason.FromProto(replies.Replies[0].Error)
-		w.keepLayouts(replies.Replies[0])
-		for i, key := range replies.Replies[0].Carriers {
-			ids = append(ids, ident.CarrierFromKey(key))
-			w.noteBirth(parent, spawn.Children[i], ids[i])
+		outcomes, ok := spawns.Outcomes(nil, reply, spawn)
+		if !ok {
+			panic(fmt.Sprintf("the reply %v does not fit the spawn %v", reply, spawn))
+		}
+		if err = outcomes[0].Err(); err == nil {
+			for i, spec := range specs {
+				child, birth := outcomes[0].Child(i)
+				ids = append(ids, child)
+				w.keepLayouts(child, birth.Layouts)
+				w.noteBirth(parent, spec, child)
+			}
 		}
 	}
-	expect(err, spawn, reason.Revoked, reason.TooLarge)
+	expect(err, request, reason.Revoked, reason.TooLarge)
 	w.note("spawn: " + verdict(err))
 	return answered(ids, err), err
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
-	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -39,22 +38,19 @@ func (w *world) grow(service string, partitions int) {
 	}})
 }
 
-// keepLayouts remembers what the tokens of a spawn would name. An id has the same in every epoch.
-func (w *world) keepLayouts(reply *pb.SpawnReply) {
-	for _, key := range reply.Carriers {
-		birth := ident.CarrierFromKey(key).Birth
-		layouts := authority.LayoutsOf(reply.Layouts, birth)
-		if earlier, known := w.layouts[birth.Name()]; known && !maps.Equal(earlier, layouts) {
-			history.Violate(history.OneLayout, "a carrier of %s got the layouts %v, and an earlier one %v",
-				birth, layouts, earlier)
-		}
-		w.layouts[birth.Name()] = layouts
-		for _, service := range slices.Sorted(maps.Keys(layouts)) {
-			w.note("spawned in an added partition")
-			if w.seat(service, ident.CarrierFromKey(key)).Founders != nil {
-				history.Violate(history.P3, "%s acts at a partition of %s that empty disks could start anew",
-					birth, service)
-			}
+// keepLayouts remembers what a new carrier's token would name. An id has the same in every epoch.
+func (w *world) keepLayouts(child ident.Carrier, layouts ident.Layouts) {
+	birth := child.Birth
+	if earlier, known := w.layouts[birth.Name()]; known && !maps.Equal(earlier, layouts) {
+		history.Violate(history.OneLayout, "a carrier of %s got the layouts %v, and an earlier one %v",
+			birth, layouts, earlier)
+	}
+	w.layouts[birth.Name()] = layouts
+	for _, service := range slices.Sorted(maps.Keys(layouts)) {
+		w.note("spawned in an added partition")
+		if w.seat(service, child).Founders != nil {
+			history.Violate(history.P3, "%s acts at a partition of %s that empty disks could start anew",
+				birth, service)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/spawns"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -40,7 +41,7 @@ func newFleet(b *testing.B) *fleet {
 		root := f.nameIn(fmt.Sprint("drill-1-", i), 0)
 		_, err := f.ask(root, &pb.Authorize{Root: root.Name(), Services: f.services, Actor: issuer.name})
 		f.want(err, "")
-		_, err = f.ask(root, &pb.Spawns{Spawns: []*pb.Spawn{f.spawnOf(itself(root), fleetCarriers)}})
+		_, err = f.ask(root, spawns.Request(f.version, f.spawnOf(itself(root), fleetCarriers)))
 		f.want(err, "")
 		f.roots = append(f.roots, root)
 	}
@@ -48,12 +49,12 @@ func newFleet(b *testing.B) *fleet {
 	return f
 }
 
-func (f *fleet) spawnOf(parent ident.Carrier, children int) *pb.Spawn {
-	spawn := &pb.Spawn{Parent: parent.Key()}
+func (f *fleet) spawnOf(parent ident.Carrier, children int) spawns.Spawn {
+	spawn := spawns.Spawn{Parent: parent}
 	for range children {
 		f.named++
-		spec := &apiv1.CarrierSpec{Name: fmt.Sprint("c", f.named), Kind: "task", Services: f.services}
-		spawn.Children = append(spawn.Children, spec)
+		child := spawns.Child{Name: fmt.Sprint("c", f.named), Kind: "task", Services: f.services}
+		spawn.Children = append(spawn.Children, child)
 	}
 	return spawn
 }
@@ -65,11 +66,12 @@ func BenchmarkSpawn(b *testing.B) {
 	b.ResetTimer()
 	for done := 0; done < b.N; done += 256 {
 		b.StopTimer()
-		request := &pb.Spawns{}
+		var all []spawns.Spawn
 		for range 256 {
 			parent := ident.Carrier{Birth: f.roots[rand.N(fleetRoots)], Ordinal: 1 + rand.Uint32N(fleetCarriers)}
-			request.Spawns = append(request.Spawns, f.spawnOf(parent, 1))
+			all = append(all, f.spawnOf(parent, 1))
 		}
+		request := spawns.Request(f.version, all...)
 		b.StartTimer()
 		_, err := f.ask(f.roots[0], request)
 		f.want(err, "")
@@ -141,7 +143,7 @@ func BenchmarkRender(b *testing.B) {
 	root, signer := f.nameIn("drill-1-1000", 0), certificate.Signer{KeyID: "k", Key: key}
 	_, err := f.ask(root, &pb.Authorize{Root: root.Name(), Services: f.services, Actor: issuer.name})
 	f.want(err, "")
-	_, err = f.ask(root, &pb.Spawns{Spawns: []*pb.Spawn{f.spawnOf(itself(root), fleetCarriers)}})
+	_, err = f.ask(root, spawns.Request(f.version, f.spawnOf(itself(root), fleetCarriers)))
 	f.want(cmp.Or(err, f.cut(root)), "")
 	delivered := &pb.Delivered{}
 	for _, g := range f.layout.Groups[len(f.layout.Shards):] {
@@ -177,7 +179,7 @@ func BenchmarkLateSpawn(b *testing.B) {
 	f := &fleet{rig: newRig(b), services: mail}
 	for i := range roots {
 		root := f.root(issuer, fmt.Sprint("drill-1-", i), 0)
-		_, err := f.ask(root, &pb.Spawns{Spawns: []*pb.Spawn{f.spawnOf(itself(root), carriers)}})
+		_, err := f.ask(root, spawns.Request(f.version, f.spawnOf(itself(root), carriers)))
 		f.want(cmp.Or(err, f.cut(root)), "")
 		f.finish(root)
 		f.roots = append(f.roots, root)

@@ -6,11 +6,12 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/spawns"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -52,9 +53,26 @@ func (r *admitter) chooseLayouts(root string, services []string) ident.Layouts {
 	return layouts.Only(services)
 }
 
+// replyBriefly gives each child its number, unless the outcome has more to say than the ordinals at the parent's home.
+func (m *machine) replyBriefly(out []uint64, parent ident.Carrier, b born) bool {
+	home := m.peek(parent.Birth)
+	if b.err != nil || len(out) == 0 || home == nil || home.IsTombstone() || len(home.Layouts) > 0 {
+		return false
+	}
+	for i, key := range b.carriers {
+		child := ident.CarrierFromKey(codec.View(key))
+		if child.Birth != parent.Birth {
+			clear(out)
+			return false
+		}
+		out[i] = spawns.Brief(child.Ordinal, home.ScopedKeys)
+	}
+	return true
+}
+
 // replyToSpawn adds what the children's tokens must name. A child that was born under a root that its parent
 // was rebound to has that root's layouts. It never takes a missing record for layout 0, where no fence would follow.
-func (m *machine) replyToSpawn(out *pb.SpawnReply, parent ident.Carrier, children []*apiv1.CarrierSpec, b born) {
+func (m *machine) replyToSpawn(out *pb.SpawnReply, parent ident.Carrier, children []spawns.Child, b born) {
 	if len(b.carriers) == 0 {
 		b.fill(out, nil, nil)
 		return
@@ -76,20 +94,10 @@ func (m *machine) replyToSpawn(out *pb.SpawnReply, parent ident.Carrier, childre
 }
 
 func addLayouts(all []*pb.RootLayouts, root ident.Root, layouts ident.Layouts) []*pb.RootLayouts {
-	if len(layouts) == 0 || LayoutsOf(all, root) != nil {
+	if len(layouts) == 0 || spawns.LayoutsOf(all, root) != nil {
 		return all
 	}
 	return append(all, &pb.RootLayouts{Root: []byte(root), Layouts: layouts})
-}
-
-// LayoutsOf finds one root's layouts in a SpawnReply's.
-func LayoutsOf(all []*pb.RootLayouts, root ident.Root) ident.Layouts {
-	for _, l := range all {
-		if string(l.Root) == string(root) {
-			return l.Layouts
-		}
-	}
-	return nil
 }
 
 // manifestLayouts returns a root's own layouts, and those of the carriers that it has adopted.
@@ -113,9 +121,4 @@ func manifestLayouts(root ident.Root, own ident.Layouts, adopted []*pb.Adoption)
 		}
 	}
 	return all
-}
-
-// HasScopedKeys reports whether the token of a reply's carrier says token.Claims.ScopedKeys.
-func HasScopedKeys(reply *pb.SpawnReply, carrier int) bool {
-	return carrier < len(reply.ScopedKeys) && reply.ScopedKeys[carrier]
 }

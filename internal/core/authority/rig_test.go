@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/spawns"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -33,6 +34,8 @@ type rig struct {
 	// version is that of the next entries, and entries counts those so far.
 	version topology.Version
 	entries int
+	// proposed has the last few.
+	proposed [][]byte
 	// largestEntry is in bytes.
 	largestEntry int
 	// reads counts the keys that have been read from the stores.
@@ -129,6 +132,7 @@ func (s *shard) Offload(_ replica.Priority, job, done func()) {
 
 func (s *shard) Propose(data []byte, applied func(any)) {
 	s.rig.entries++
+	s.rig.proposed = append(s.rig.proposed[max(len(s.rig.proposed)-16, 0):], data)
 	s.rig.largestEntry = max(s.rig.largestEntry, len(data))
 	entry := replica.Entry{Index: uint64(s.rig.entries), Term: 1, Version: s.rig.version, Data: data, Awaited: true}
 	s.Read(func() { applied(s.machine.Apply(entry)) })
@@ -237,17 +241,15 @@ func itself(root ident.Root) ident.Carrier { return ident.Carrier{Birth: root} }
 // spawn returns the first child.
 func (g *rig) spawn(parent ident.Carrier, names ...string) (ident.Carrier, error) {
 	g.t.Helper()
-	spawn := &pb.Spawn{Parent: parent.Key()}
-	for _, name := range names {
-		spawn.Children = append(spawn.Children, &apiv1.CarrierSpec{Name: name, Kind: "task", Services: mail})
-	}
-	reply, err := g.ask(parent.Birth, &pb.Spawns{Spawns: []*pb.Spawn{spawn}})
+	spawn := spawnOf(parent, names...)
+	reply, err := g.ask(parent.Birth, spawns.Request(g.version, spawn))
 	g.want(err, "")
-	first := reply.(*pb.SpawnReplies).Replies[0]
-	if first.Error != nil {
-		return ident.Carrier{}, reason.FromProto(first.Error)
+	outcomes, _ := spawns.Outcomes(nil, reply.(*pb.SpawnReplies), spawn)
+	if err := outcomes[0].Err(); err != nil {
+		return ident.Carrier{}, err
 	}
-	return ident.CarrierFromKey(first.Carriers[0]), nil
+	child, _ := outcomes[0].Child(0)
+	return child, nil
 }
 
 func (g *rig) child(parent ident.Carrier, names ...string) ident.Carrier {

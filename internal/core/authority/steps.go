@@ -13,6 +13,7 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/spawns"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -359,10 +360,10 @@ func (r *loop) sendToRoots(
 }
 
 // shareRoots gives the steps among a rebound parent's children each of its roots that is not revoked, or fails.
-func (r *spawner) shareRoots(parent ident.Carrier, children []*apiv1.CarrierSpec, keys [][]byte, done func(error)) {
+func (r *spawner) shareRoots(parent ident.Carrier, children []spawns.Child, keys [][]byte, done func(error)) {
 	var steps [][]byte
 	for i, key := range keys {
-		if isStepSpec(children[i]) {
+		if children[i].IsStep() {
 			steps = append(steps, key)
 		}
 	}

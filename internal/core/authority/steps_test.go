@@ -19,11 +19,7 @@ import (
 )
 
 func startSteps(w *coretest.World, parent ident.Carrier, names ...string) *coretest.Pending {
-	s := &pb.Spawn{Parent: parent.Key()}
-	for _, name := range names {
-		s.Children = append(s.Children, &apiv1.CarrierSpec{Name: name, Kind: limits.StepKind, Services: coretest.Both})
-	}
-	return w.Send(w.Shard(parent.Birth), &pb.Spawns{Spawns: []*pb.Spawn{s}})
+	return w.StartSpawnOf(limits.StepKind, parent, coretest.Both, names...)
 }
 
 func stepOf(w *coretest.World, parent ident.Carrier, name string) ident.Carrier {

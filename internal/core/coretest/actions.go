@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/spawns"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -62,22 +63,35 @@ func (w *World) Root(name string, shard int, services ...string) ident.Root {
 
 // StartSpawn sends a spawn of one child for each name, and does not wait.
 func (w *World) StartSpawn(parent ident.Carrier, services []string, names ...string) *Pending {
-	s := &pb.Spawn{Parent: parent.Key()}
+	return w.StartSpawnOf("task", parent, services, names...)
+}
+
+// StartSpawnOf is StartSpawn for children of any kind. The spawn has the form of the map's version.
+func (w *World) StartSpawnOf(kind string, parent ident.Carrier, services []string, names ...string) *Pending {
+	s := spawns.Spawn{Parent: parent}
 	for _, name := range names {
-		s.Children = append(s.Children, &apiv1.CarrierSpec{Name: name, Kind: "task", Services: services})
+		s.Children = append(s.Children, spawns.Child{Name: name, Kind: kind, Services: services})
 	}
-	return w.Send(w.Shard(parent.Birth), &pb.Spawns{Spawns: []*pb.Spawn{s}})
+	return w.Send(w.Shard(parent.Birth), spawns.Request(w.Layout.ClusterVersion(), s))
 }
 
 // Spawned waits for a spawn's carriers.
 func (p *Pending) Spawned() (carriers []ident.Carrier, err error) {
 	reply, err := p.Wait()
 	p.w.Must(err)
-	first := reply.(*pb.SpawnReplies).Replies[0]
-	for _, key := range first.Carriers {
-		carriers = append(carriers, ident.CarrierFromKey(key))
+	asked, _ := spawns.Read(p.request.(*pb.Spawns))
+	outcomes, ok := spawns.Outcomes(nil, reply.(*pb.SpawnReplies), asked...)
+	if !ok {
+		p.w.T.Fatalf("the reply %v does not fit its request", reply)
 	}
-	return carriers, reason.FromProto(first.Error)
+	if err := outcomes[0].Err(); err != nil {
+		return nil, err
+	}
+	for i := range asked[0].Children {
+		carrier, _ := outcomes[0].Child(i)
+		carriers = append(carriers, carrier)
+	}
+	return carriers, nil
 }
 
 // Child spawns one carrier under a parent.

@@ -199,10 +199,11 @@ func (w *World) Travel() {
 
 // Pending is a request from outside.
 type Pending struct {
-	w     *World
-	Done  bool
-	Reply proto.Message
-	Err   error
+	w       *World
+	request proto.Message
+	Done    bool
+	Reply   proto.Message
+	Err     error
 }
 
 // Send hands a request to a group's leader, and does not wait.
@@ -212,7 +213,7 @@ func (w *World) Send(to *topology.Group, request proto.Message) *Pending {
 
 // SendTo hands a request to the given leader, which may be a deposed one.
 func (w *World) SendTo(g *Group, request proto.Message) *Pending {
-	p := &Pending{w: w}
+	p := &Pending{w: w, request: request}
 	g.Role.Request(request, func(reply proto.Message, err error) { p.Done, p.Reply, p.Err = true, reply, err })
 	return p
 }

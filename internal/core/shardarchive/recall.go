@@ -12,6 +12,7 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/spawns"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -150,8 +151,10 @@ func (a *Archivist) rootsNeededBy(request proto.Message) (roots []ident.Root) {
 			return []ident.Root{root}
 		}
 	case *pb.Spawns:
-		if len(r.Spawns) == 1 {
-			return []ident.Root{ident.CarrierFromKey(r.Spawns[0].Parent).Birth}
+		if spawns.Count(r) == 1 {
+			if all, ok := spawns.Read(r); ok {
+				return []ident.Root{all[0].Parent.Birth}
+			}
 		}
 	case *pb.Adopts:
 		if len(r.Adopts) == 1 {

@@ -20,6 +20,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/spawns"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -139,7 +140,7 @@ func BenchmarkSpawn(b *testing.B) {
 	child := ident.Carrier{Birth: ident.NewRoot("root-12345", 1), Ordinal: 2}.Key()
 	r := newRigOnTCP(b, nil, func(_ *topology.Group, request proto.Message, reply replica.Reply) {
 		one := &pb.SpawnReply{Carriers: [][]byte{child}}
-		replies := make([]*pb.SpawnReply, len(request.(*pb.Spawns).Spawns))
+		replies := make([]*pb.SpawnReply, spawns.Count(request.(*pb.Spawns)))
 		for i := range replies {
 			replies[i] = one
 		}

@@ -13,43 +13,33 @@ const (
 	maxScopeWork = 300_000
 	// workToParse is what reading a pattern costs, in comparisons.
 	workToParse = 16
+	// maxPatternsRead is the most of one child that maxScopeWork could let pass.
+	maxPatternsRead = maxScopeWork / workToParse
 )
 
 var errScopeWork = reason.TooLarge.Errorf("the carriers of this call have too many different patterns to check " +
 	"against their parent's; spawn fewer at once, or give more of them the same allow")
 
-// takeCaveats moves the children's scopes from their specs, which go to the log, to the spawn, for their tokens.
-func (s *spawn) takeCaveats() (err error) {
-	var byList map[string]token.Caveats
-	work, parentPatterns := 0, strings.Count(string(s.parent.Caveats), "\t")
-	for i, child := range s.children {
-		if len(child.Allow) == 0 {
+// caveatsFor returns each child's caveats, given the patterns that it asks for. They share no memory with those.
+func caveatsFor(parent token.Caveats, allows [][]string) (caveats []token.Caveats, err error) {
+	caveats, byList := make([]token.Caveats, len(allows)), map[string]token.Caveats{}
+	work, parentPatterns := 0, strings.Count(string(parent), "\t")
+	for i, allow := range allows {
+		if len(allow) == 0 {
+			caveats[i] = parent
 			continue
 		}
-		if s.caveats == nil {
-			s.caveats = map[int]token.Caveats{}
-		}
-		if byList == nil {
-			byList = map[string]token.Caveats{}
-		}
 		// No pattern has a comma, so with its length this names one valid list.
-		list := strconv.Itoa(len(child.Allow)) + "," + strings.Join(child.Allow, ",")
+		list := strconv.Itoa(len(allow)) + "," + strings.Join(allow, ",")
 		if byList[list] == "" {
-			if work += len(child.Allow) * (workToParse + parentPatterns); work > maxScopeWork {
-				return errScopeWork
+			if work += len(allow) * (workToParse + parentPatterns); work > maxScopeWork {
+				return nil, errScopeWork
 			}
-			if byList[list], err = s.parent.Caveats.ForChild(child.Allow); err != nil {
-				return err
+			if byList[list], err = parent.ForChild(allow); err != nil {
+				return nil, err
 			}
 		}
-		s.caveats[i], child.Allow = byList[list], nil
+		caveats[i] = byList[list]
 	}
-	return nil
-}
-
-func (s *spawn) caveatsOf(child int) token.Caveats {
-	if own, ok := s.caveats[child]; ok {
-		return own
-	}
-	return s.parent.Caveats
+	return caveats, nil
 }

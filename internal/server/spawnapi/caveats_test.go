@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
 	"github.com/rootfence/rootfence/token"
@@ -25,15 +24,15 @@ func TestTheWorkOfASpawnsScopesIsBounded(t *testing.T) {
 		{func(child int) []string { return []string{own(child), patterns[1]} }, ""},
 		{func(child int) []string { return slices.Concat(patterns[1:], []string{own(child)}) }, reason.TooLarge},
 	} {
-		s := &spawn{}
-		s.parent.Caveats = must.Get(token.Caveats("").ForChild(patterns))
+		parent := must.Get(token.Caveats("").ForChild(patterns))
+		var allows [][]string
 		for child := range 1000 {
-			s.children = append(s.children, &apiv1.CarrierSpec{Allow: c.allow(child)})
+			allows = append(allows, c.allow(child))
 		}
-		if err := s.takeCaveats(); reason.Of(err) != c.want {
+		if caveats, err := caveatsFor(parent, allows); reason.Of(err) != c.want {
 			t.Errorf("got %v, want %q", err, c.want)
-		} else if want := must.Get(s.parent.Caveats.ForChild(c.allow(999))); err == nil && s.caveatsOf(999) != want {
-			t.Errorf("the last child has %q, want %q", s.caveatsOf(999), want)
+		} else if want := must.Get(parent.ForChild(c.allow(999))); err == nil && caveats[999] != want {
+			t.Errorf("the last child has %q, want %q", caveats[999], want)
 		}
 	}
 }

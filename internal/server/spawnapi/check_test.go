@@ -43,13 +43,9 @@ func TestOnlyAConfirmedMapSaysThatTheClusterIsTooOldForAStep(t *testing.T) {
 			Caller: shard, Keyring: keyring, Workers: relay.NewWorkers(2),
 			Leased: func() (*topology.Map, bool) { return newest, c.leased },
 		})
-		call := &apiv1.SpawnCall{Request: &apiv1.SpawnRequest{
+		err := reason.FromProto(answersTo(a, &apiv1.SpawnRequest{
 			Token: parent, Carriers: []*apiv1.CarrierSpec{{Name: "child", Kind: c.kind, Services: []string{"mail"}}},
-		}}
-		var err error
-		relay.Gather(func(out *relay.Outbox[*apiv1.SpawnAnswer]) {
-			a.takeSpawns(&spawnCaller{func() bool { return false }, out}, []*apiv1.SpawnCall{call})
-		}, func(answers []*apiv1.SpawnAnswer) { err = reason.FromProto(answers[0].Error) })
+		})[0].Error)
 		if reason.Of(err) != c.want {
 			t.Errorf("%+v: got %v", c, err)
 		}

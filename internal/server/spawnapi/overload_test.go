@@ -2,6 +2,7 @@ package spawnapi
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/rootfence/rootfence/internal/replica/replicatest"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/spawns"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
@@ -30,26 +32,41 @@ type steadyShard struct {
 	holderTakes time.Duration
 	mu          sync.Mutex
 	busyUntil   time.Time
+	// names has those of the children that it was asked for.
+	names     map[string]bool
+	sawPacked atomic.Bool
 }
 
 func (s *steadyShard) Map() *topology.Map                        { return s.layout }
 func (s *steadyShard) LeaderOf(topology.GroupID) topology.NodeID { return 1 }
 
 func (s *steadyShard) Call(_ topology.GroupID, request proto.Message, _ replica.CallOptions, done replica.Reply) {
-	out, commit := &pb.SpawnReplies{}, s.commit
-	for _, spawn := range request.(*pb.Spawns).Spawns {
-		child := ident.Carrier{Birth: ident.CarrierFromKey(spawn.Parent).Birth, Ordinal: 1}
-		reply := &pb.SpawnReply{Carriers: [][]byte{child.Key()}}
-		if child.Birth == s.rebound && request.(*pb.Spawns).OnlyPrompt {
-			reply = &pb.SpawnReply{PassedOver: true}
-		} else if child.Birth == s.rebound {
-			commit = s.holderTakes
-		}
-		out.Replies = append(out.Replies, reply)
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	wait := max(time.Until(s.busyUntil), 0) + time.Duration(len(out.Replies))*s.spawn
+	asked := request.(*pb.Spawns)
+	all, _ := spawns.Read(asked)
+	out, commit, packed := &pb.SpawnReplies{}, s.commit, len(asked.Packed) > 0
+	s.sawPacked.Store(packed)
+	for _, spawn := range all {
+		reply, brief := &pb.SpawnReply{}, make([]uint64, len(spawn.Children))
+		for i, child := range spawn.Children {
+			born := ident.Carrier{Birth: spawn.Parent.Birth, Ordinal: uint32(1 + i)}
+			reply.Carriers = append(reply.Carriers, born.Key())
+			brief[i], s.names[child.Name] = spawns.Brief(born.Ordinal, false), true
+		}
+		if spawn.Parent.Birth == s.rebound && asked.OnlyPrompt {
+			reply, brief = &pb.SpawnReply{PassedOver: true}, make([]uint64, len(brief))
+		} else if spawn.Parent.Birth == s.rebound {
+			commit = s.holderTakes
+		}
+		if packed {
+			out.Brief = append(out.Brief, brief...)
+		}
+		if !packed || reply.PassedOver {
+			out.Replies = append(out.Replies, reply)
+		}
+	}
+	wait := max(time.Until(s.busyUntil), 0) + time.Duration(len(all))*s.spawn
 	s.busyUntil = time.Now().Add(wait)
 	time.AfterFunc(wait+commit, func() { done(out, nil) })
 }
@@ -65,6 +82,7 @@ func newSteadyShard() *steadyShard {
 	})
 	return &steadyShard{
 		layout: must.Get(topology.New(layout)), spawn: time.Millisecond / perMillisecond, commit: 2 * time.Millisecond,
+		names: map[string]bool{},
 	}
 }
 
@@ -87,16 +105,13 @@ func streamSpawns(
 		for due := time.Millisecond; due <= length; due += time.Millisecond {
 			time.Sleep(time.Millisecond)
 			batches.Go(func() {
-				relay.Gather(func(out *relay.Outbox[*apiv1.SpawnAnswer]) {
-					a.takeSpawns(&spawnCaller{func() bool { return false }, out}, spawnsOf(tokens))
-				}, func(answers []*apiv1.SpawnAnswer) {
+				c := &caller{take: func(answer *apiv1.SpawnAnswer) {
 					mu.Lock()
 					defer mu.Unlock()
-					for _, answer := range answers {
-						take(answer, due, time.Since(began)-due)
-					}
-					answered += len(answers)
-				})
+					take(answer, due, time.Since(began)-due)
+					answered++
+				}}
+				c.send(a, spawnsOf(tokens)...)
 			})
 		}
 		if batches.Wait(); answered != int(length.Milliseconds())*roots {
@@ -148,11 +163,10 @@ func TestNoSpawnWaitsForThoseOfAReboundParent(t *testing.T) {
 }
 
 // spawnsOf returns a batch with a spawn for each token.
-func spawnsOf(tokens []string) (calls []*apiv1.SpawnCall) {
+func spawnsOf(tokens []string) (requests []*apiv1.SpawnRequest) {
 	for _, text := range tokens {
 		child := &apiv1.CarrierSpec{Name: "c", Kind: "task", Services: []string{"mail"}}
-		request := &apiv1.SpawnRequest{Token: text, Carriers: []*apiv1.CarrierSpec{child}}
-		calls = append(calls, &apiv1.SpawnCall{Request: request})
+		requests = append(requests, &apiv1.SpawnRequest{Token: text, Carriers: []*apiv1.CarrierSpec{child}})
 	}
-	return calls
+	return requests
 }

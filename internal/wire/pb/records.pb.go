@@ -798,8 +798,12 @@ func (x *RoutePartition) GetLastSlot() uint32 {
 }
 
 type Births struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Births        []*Birth               `protobuf:"bytes,1,rep,name=births,proto3" json:"births,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Before version 8.
+	Births []*Birth `protobuf:"bytes,1,rep,name=births,proto3" json:"births,omitempty"`
+	// From version 8: that many births, as authority/packedbirths.go writes them.
+	Packed        []byte `protobuf:"bytes,2,opt,name=packed,proto3" json:"packed,omitempty"`
+	Count         uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,6 +843,20 @@ func (x *Births) GetBirths() []*Birth {
 		return x.Births
 	}
 	return nil
+}
+
+func (x *Births) GetPacked() []byte {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
+}
+
+func (x *Births) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
 }
 
 // Enters children of one parent in a manifest.
@@ -2732,9 +2750,11 @@ const file_rootfence_internal_v1_records_proto_rawDesc = "" +
 	"partitions\"C\n" +
 	"\x0eRoutePartition\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
-	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\">\n" +
+	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\"l\n" +
 	"\x06Births\x124\n" +
-	"\x06births\x18\x01 \x03(\v2\x1c.rootfence.internal.v1.BirthR\x06births\"{\n" +
+	"\x06births\x18\x01 \x03(\v2\x1c.rootfence.internal.v1.BirthR\x06births\x12\x16\n" +
+	"\x06packed\x18\x02 \x01(\fR\x06packed\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"{\n" +
 	"\x05Birth\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\fR\aentries\x12\x1f\n" +
