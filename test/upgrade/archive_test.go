@@ -16,6 +16,7 @@ func forEachArchive(t *testing.T, test func(*site)) {
 	t.Parallel()
 	for _, fixture := range []string{
 		"d3020d9e-archive-stopped", "d3020d9e-archive-killed", "879eaaa3-archive-stopped", "879eaaa3-archive-killed",
+		"87737a38-archive-stopped", "87737a38-archive-killed",
 	} {
 		t.Run(fixture, func(t *testing.T) {
 			t.Parallel()

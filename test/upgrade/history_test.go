@@ -11,11 +11,23 @@ import (
 	"github.com/rootfence/rootfence/test/upgrade"
 )
 
-const historyFixture = "879eaaa3-history"
+// sparingFixture is from the release whose stop of a rebound parent left the child out.
+const sparingFixture = "879eaaa3-history"
 
-func TestStopsSealsMovedRowsAndAMoveAreTakenOver(t *testing.T) {
+func forEachHistory(t *testing.T, test func(t *testing.T, fixture string)) {
 	t.Parallel()
-	s := unpackSite(t, historyFixture)
+	for _, fixture := range []string{sparingFixture, "87737a38-history"} {
+		t.Run(fixture, func(t *testing.T) {
+			t.Parallel()
+			test(t, fixture)
+		})
+	}
+}
+
+func TestStopsSealsMovedRowsAndAMoveAreTakenOver(t *testing.T) { forEachHistory(t, takeOverHistory) }
+
+func takeOverHistory(t *testing.T, fixture string) {
+	s := unpackSite(t, fixture)
 	s.checkArchive()
 	must.Do(t, s.Start())
 	s.repeatExchanges()
@@ -28,9 +40,11 @@ func TestStopsSealsMovedRowsAndAMoveAreTakenOver(t *testing.T) {
 	s.do(upgrade.StopCarrier(h.Held.ID, waitMs))
 	s.certify("stops", 1, 0, 1, 0, 1)
 
-	// A signed stop keeps its set, so the child that it spared acts until its own stop.
-	s.do(upgrade.Pay(h.Spared.Token, "new", 1))
-	s.do(upgrade.StopCarrier(h.Spared.ID, waitMs))
+	if fixture == sparingFixture {
+		// A signed stop keeps its set, so the child that it spared acts until its own stop.
+		s.do(upgrade.Pay(h.Spared.Token, "new", 1))
+		s.do(upgrade.StopCarrier(h.Spared.ID, waitMs))
+	}
 	s.expect(upgrade.Pay(h.Spared.Token, "too late", 1), "REVOKED")
 
 	s.pay(h.Aged.Token, "new", 1, upgrade.MovedPayments+1)
@@ -63,8 +77,11 @@ func (s *site) awaitMove() {
 }
 
 func TestAnArchiveWithStopsSealsAndMovedRowsIsRestored(t *testing.T) {
-	t.Parallel()
-	restored := unpackSite(t, historyFixture).restore()
+	forEachHistory(t, restoreHistory)
+}
+
+func restoreHistory(t *testing.T, fixture string) {
+	restored := unpackSite(t, fixture).restore()
 	restored.repeatCertificates()
 	for root, want := range map[string]int{"aged": upgrade.MovedPayments, "long": upgrade.SealedJobs} {
 		rows := 0

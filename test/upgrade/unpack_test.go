@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/base/lockfile"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/internal/replica/peer"
@@ -38,6 +39,7 @@ func unpackSite(t *testing.T, fixture string) *site {
 	s := &site{Cluster: must.Get(upgrade.Open(dir, localtest.Binary(t))), t: t}
 	readJSON(t, filepath.Join(dir, upgrade.RecordFile), &s.record)
 	s.takeFreePorts()
+	s.passForOriginals()
 	t.Cleanup(func() {
 		s.Stop(syscall.SIGKILL)
 		for _, node := range s.Names() {
@@ -69,6 +71,16 @@ func unpack(t *testing.T, fixture, dir string) {
 		} else {
 			must.Do(t, os.WriteFile(path, must.Get(io.ReadAll(archive)), 0o600))
 		}
+	}
+}
+
+// passForOriginals makes the directories those that an upgrade finds in place. From version 7 each has a file that is
+// named for its own time of birth, by which the nodes would know that these are copies, and wait for a vouch.
+func (s *site) passForOriginals() {
+	for _, path := range must.Get(filepath.Glob(filepath.Join(s.dataDir("*"), "born-*"))) {
+		file := must.Get(os.Open(path))
+		born := lockfile.BirthTime(int(file.Fd()))
+		must.Do(s.t, errors.Join(file.Close(), os.Rename(path, filepath.Join(filepath.Dir(path), "born-"+born))))
 	}
 }
 

@@ -42,6 +42,7 @@ func TestEachReleaseIsTakenOver(t *testing.T) {
 		{name: "d385cbd3", needsAdoption: true},
 		{name: "d3020d9e"},
 		{name: "879eaaa3", statesCover: true},
+		{name: "87737a38", statesCover: true},
 	} {
 		for _, end := range []string{"stopped", "killed"} {
 			t.Run(r.name+"-"+end, func(t *testing.T) { takeOver(t, r, end) })
