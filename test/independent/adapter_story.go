@@ -24,7 +24,9 @@ type adapterStory struct {
 // checkAdapters keeps the load and the faults going for the duration, and until every key has been rotated.
 func (s *site) checkAdapters(ctx context.Context, given *settings, cards *deck) error {
 	duration, atOnce := given.duration, min(adapterStoriesAtOnce, given.stories)
-	s.rotation = &rotation{done: make(chan struct{}), times: noRotation}
+	if s.kind != withProxies {
+		s.rotation = &rotation{done: make(chan struct{}), times: noRotation}
+	}
 	a := &adapters{}
 	defer a.stop()
 	if err := a.start(ctx, s); err != nil {
@@ -35,10 +37,11 @@ func (s *site) checkAdapters(ctx context.Context, given *settings, cards *deck) 
 		return err
 	}
 	var background sync.WaitGroup
-	var errs [4]error
+	var errs [5]error
 	background.Go(func() { errs[0] = s.injectFaults(ctx, cards, log) })
 	background.Go(func() { errs[1] = a.injectFaults(ctx, s, log) })
 	background.Go(func() { errs[3] = s.injectStoreFaults(ctx, log) })
+	background.Go(func() { errs[4] = s.injectEdgeFaults(ctx, log) })
 	background.Go(func() { a.moveDepot(ctx, s) })
 	background.Go(func() {
 		// The first tokens are made before the rotation begins.
@@ -49,7 +52,7 @@ func (s *site) checkAdapters(ctx context.Context, given *settings, cards *deck) 
 		sleep(ctx, duration/2)
 		a.declare(ctx, s)
 		sleep(ctx, duration/2)
-		<-s.rotation.done
+		s.rotation.await()
 		sleep(ctx, duration/10)
 		close(s.closing)
 	})
@@ -101,7 +104,7 @@ func (s *adapterStory) play(ctx context.Context, handOver func()) {
 	s.dwell()
 	if s.name == "s0" {
 		// Its tokens and permits are older than the rotation.
-		<-s.rotation.done
+		s.rotation.await()
 		s.dwell()
 	}
 	movers := s.bornUnder(a)

@@ -120,6 +120,7 @@ func (s *site) adapterSpec(upstreamURL string) local.Spec {
 // findProxies reads node.json, since cluster.json has only one proxy for each node.
 func (a *adapters) findProxies(s *site) error {
 	a.endpoints = map[string][]string{}
+	scheme, _, _ := strings.Cut(s.cluster.File.Nodes[0].URL, "//")
 	for _, n := range s.cluster.File.Processes() {
 		var settings struct {
 			Services []struct{ Name, Listen string }
@@ -129,7 +130,7 @@ func (a *adapters) findProxies(s *site) error {
 		}
 		for _, service := range settings.Services {
 			if isProxy(service.Name) {
-				a.endpoints[service.Name] = append(a.endpoints[service.Name], "http://"+service.Listen)
+				a.endpoints[service.Name] = append(a.endpoints[service.Name], scheme+"//"+service.Listen)
 			}
 		}
 	}

@@ -113,7 +113,12 @@ func (s *adapterStory) send(ctx context.Context, r *request) *agentCall {
 	if r.behaviour.name == endless {
 		sender.Timeout = 0 // Only a revoke or a fault ends it.
 	}
-	response, err := sender.Do(call)
+	var response *http.Response
+	if s.hasEdges() && isProxy(r.service) {
+		response, err = s.callProxy(sender, call, r.service)
+	} else {
+		response, err = sender.Do(call)
+	}
 	if err == nil {
 		defer response.Body.Close()
 		var body []byte

@@ -39,6 +39,9 @@ const (
 	workerRole = "river-worker"
 )
 
+// withProxies is a kind of cluster like those with adapters. It rotates no keys, and its edges serve as proxies too.
+const withProxies = "proxies"
+
 // These kinds of cluster are like those whose clients call the sinks, with more to go wrong.
 const (
 	// withEdges has half of its calls go through edges, and roots whose old rows move to the archive.
@@ -48,7 +51,7 @@ const (
 )
 
 type settings struct {
-	edges, repairs                            int
+	edges, proxies, repairs                   int
 	stories                                   int
 	duration                                  time.Duration
 	rate, faults, effects, clusters, adapters int
@@ -67,6 +70,7 @@ func main() {
 	flag.IntVar(&s.clusters, "clusters", len(layouts), "run at least this many clusters without adapters")
 	flag.IntVar(&s.adapters, "adapters", len(layouts), "run this many clusters with adapters, which need PostgreSQL")
 	flag.IntVar(&s.edges, "edges", len(layouts), "run this many clusters with edges, and with rows that move")
+	flag.IntVar(&s.proxies, "proxies", 1, "run this many clusters with adapters and edges, which need PostgreSQL")
 	flag.IntVar(&s.repairs, "repairs", len(layouts), "run this many clusters that repair themselves. "+
 		"Those with an odd seed have five replicas")
 	flag.Uint64Var(&s.seed, "seed", 1, "the seed of the first cluster of each kind. It rises by one for each. "+
@@ -99,8 +103,8 @@ func (s *settings) run() error {
 	if s.duration <= 0 || s.rate < 1000 || s.stories < 2 {
 		return errors.New("there is nothing to check; give a positive -duration, and at least -rate 1000 -stories 2")
 	}
-	if s.edges < 0 || s.repairs < 0 {
-		return errors.New("-edges and -repairs count clusters, and must not be negative")
+	if s.edges < 0 || s.proxies < 0 || s.repairs < 0 {
+		return errors.New("-edges, -proxies and -repairs count clusters, and must not be negative")
 	}
 	dir, err := os.MkdirTemp("", "independent-")
 	if err != nil {
@@ -151,6 +155,9 @@ func (s *site) layout() string { return layouts[s.seed%uint64(len(layouts))] }
 func (s *site) spec(partitions int, standIns ...string) local.Spec {
 	spec := local.Spec{
 		Shards: 3, Partitions: partitions, Colocate: s.layout() == colocated, Isolate: s.layout() == isolated,
+	}
+	if s.hasEdges() {
+		spec.Edges, spec.TLS = edgesOfACluster, true
 	}
 	for _, name := range standIns {
 		spec.Services = append(spec.Services, standIn(name))
@@ -208,7 +215,10 @@ func (r *run) checkAll() error {
 	if r.clusters >= 2 {
 		r.found.requireSinkTraffic()
 	}
-	if err := r.checkKind(withEdges, r.edges, &deck{kinds: all}, edgeCallsCount); err != nil {
+	if err := r.checkKind(withEdges, r.edges, &deck{kinds: all}, edgeCallsCount, edgeFramesCount); err != nil {
+		return err
+	}
+	if err := r.checkKind(withProxies, r.proxies, &deck{kinds: nodeFaults}, edgeProxiedCount); err != nil {
 		return err
 	}
 	// At least one of two clusters has an archive.
@@ -226,17 +236,23 @@ func (r *run) checkAll() error {
 }
 
 // checkKind runs some clusters of one kind, which together must have exercised what that kind is for.
-func (r *run) checkKind(kind string, clusters int, cards *deck, exercised string) error {
+func (r *run) checkKind(kind string, clusters int, cards *deck, exercised ...string) error {
+	check := (*site).checkSinks
+	if kind == withProxies {
+		check = (*site).checkAdapters
+	}
 	for i := range uint64(clusters) {
 		err := r.onCluster(kind, r.seed+i, func(at *site, ctx context.Context) error {
-			return at.checkSinks(ctx, r.settings, cards)
+			return check(at, ctx, r.settings, cards)
 		})
 		if err != nil {
 			return err
 		}
 	}
 	if clusters > 0 {
-		r.found.requireOnce(exercised)
+		for _, what := range exercised {
+			r.found.requireOnce(what)
+		}
 	}
 	return nil
 }
@@ -282,10 +298,7 @@ func (s *site) openFaultLog() (printf func(string, ...any), err error) {
 func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) error {
 	spec := s.spec(firstPartitions, services...)
 	spec.ManifestLimit = roomForCarriers
-	switch s.kind {
-	case withEdges:
-		spec.Edges = edgesOfACluster
-	case withRepair:
+	if s.kind == withRepair {
 		spec.Zones, spec.Replicas = true, s.replicas()
 		spec.AuthorityNodes, spec.SinksPerService = spec.Replicas+1, spec.Replicas+1
 	}

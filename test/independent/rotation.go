@@ -48,6 +48,12 @@ func (r *rotation) record() rotationRecord {
 	return times
 }
 
+func (r *rotation) await() {
+	if r != nil {
+		<-r.done
+	}
+}
+
 func (r *rotation) stepsTaken() (steps int32) {
 	if r != nil {
 		r.locked(func() { steps = r.steps })
@@ -78,6 +84,9 @@ var newKeys = faultKind{name: "a rolling restart with new keys", strike: func(b 
 // rotate repeats each step until the cluster takes it, which is when every node runs with the last one's keys.
 func (s *site) rotate(ctx context.Context) error {
 	r := s.rotation
+	if r == nil {
+		return nil
+	}
 	defer close(r.done)
 	var first trust
 	if err := readJSON(s.cluster.File.TrustFile, &first); err != nil {
@@ -130,6 +139,9 @@ func (s *site) readIdentity() (tls.Certificate, error) {
 
 // tryOldIdentity shows a node's first certificate to its peers, and its present one to prove that they tell them apart.
 func (s *site) tryOldIdentity() error {
+	if s.rotation == nil {
+		return nil
+	}
 	present, err := s.readIdentity()
 	if err != nil {
 		return err

@@ -93,6 +93,8 @@ type node struct {
 	argv               []string
 	process            *os.Process
 	exited             chan struct{}
+	// isEdge marks an edge that takes a node's place in a call.
+	isEdge bool
 }
 
 func (s *site) serve(config string) []string { return []string{s.binary, "serve", "--config", config} }
@@ -121,7 +123,12 @@ func (s *site) start(ctx context.Context, spec local.Spec) (err error) {
 	if s.receiver != nil {
 		s.receiver.secret.Store(&s.cluster.File.WebhookSecret)
 	}
-	s.web = &http.Client{Timeout: callTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 512}}
+	config, err := s.cluster.File.Config()
+	if err != nil {
+		return err
+	}
+	transport := &http.Transport{MaxIdleConnsPerHost: 512, TLSClientConfig: config.TLS.Clone()}
+	s.web = &http.Client{Timeout: callTimeout, Transport: transport}
 	if err := s.takeOver(); err != nil {
 		return err
 	}
@@ -134,7 +141,7 @@ func (s *site) start(ctx context.Context, spec local.Spec) (err error) {
 		s.clients, s.held = append(s.clients, c), append(s.held, c)
 	}
 	if s.kind == withEdges {
-		return s.connectToEdges(ctx)
+		return s.connectToEdges(ctx, config.TLS)
 	}
 	return nil
 }

@@ -65,10 +65,13 @@ func (s *story) pump(ctx context.Context, stop <-chan struct{}, rate int) {
 
 // fire does not wait for the answer. The request may be used again as soon as it returns.
 func (s *story) fire(ctx context.Context, t shot, request *apiv1.CommitRequest, done func(error)) {
-	sent := now()
-	s.clientFor(t).CommitFunc(ctx, t.route.service, t.fill(request), t.options,
+	sent, via := now(), s.clientFor(t)
+	via.CommitFunc(ctx, t.route.service, t.fill(request), t.options,
 		func(reply *apiv1.CommitResponse, err error) {
 			s.note(t, sent, reply, err)
+			if err == nil && via != s.client {
+				s.count(edgeFramesCount, 1)
+			}
 			done(err)
 		})
 }

@@ -27,14 +27,12 @@ func (s *site) post(ctx context.Context, n *node, key, method, service string, r
 	if err != nil {
 		return reason.Invalid.Errorf("%v", err)
 	}
-	// Without GetBody the transport never sends it a second time.
-	post.GetBody = nil
 	post.Header.Set("Content-Type", "application/json")
 	post.Header.Set("Authorization", "Bearer "+key)
 	if service != "" {
 		post.Header.Set("Rootfence-Service", service)
 	}
-	response, err := s.web.Do(post)
+	response, reused, err := doReusing(s.web, post)
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		return reason.Unavailable.Errorf("%v", err)
 	} else if err != nil {
@@ -45,6 +43,9 @@ func (s *site) post(ctx context.Context, n *node, key, method, service string, r
 		return err
 	}
 	if response.StatusCode == http.StatusOK {
+		if n.isEdge && reused {
+			s.count(edgeCallsCount, 1)
+		}
 		return protojson.Unmarshal(body, reply)
 	}
 	var failure struct {
