@@ -40,6 +40,10 @@ func suitesAfter(hint string) [][]string {
 	if hint == "" {
 		return suites
 	}
-	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(hint), "/", "$/^") + "$"
-	return slices.Concat([][]string{{"-test.run", pattern}}, suites)
+	return slices.Concat([][]string{{"-test.run", patternOf(hint)}}, suites)
+}
+
+// patternOf returns the value of -test.run that chooses one test or subtest.
+func patternOf(test string) string {
+	return "^" + strings.ReplaceAll(regexp.QuoteMeta(test), "/", "$/^") + "$"
 }

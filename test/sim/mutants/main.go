@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -73,15 +74,10 @@ func run(names []string, update bool) error {
 	if err != nil {
 		return fmt.Errorf("the program with all mutants: %w", err)
 	}
-	if caught, err := (mutant{}).tryIn(program, suites); err != nil {
-		return fmt.Errorf("the unchanged code: %w", err)
-	} else if caught != nil {
-		return fmt.Errorf("the unchanged code fails the simulator's tests, so fix that first: %s", caught)
-	}
-	errs := make([]error, len(mutants))
+	errs, catchers := make([]error, len(mutants)), make([]string, len(mutants))
 	var tries errgroup.Group
-	// One try keeps about four cores busy.
-	tries.SetLimit(max(runtime.GOMAXPROCS(0)/4, 1))
+	// Most tries run one script, on one core.
+	tries.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
 	for i, m := range mutants {
 		if len(names) == 0 || slices.Contains(names, m.name) {
 			tries.Go(func() error {
@@ -91,16 +87,41 @@ func run(names []string, update bool) error {
 				} else {
 					caught, errs[i] = m.tryIn(program, suites)
 				}
-				errs[i] = m.report(caught, errs[i], &hints[i])
+				if errs[i] = m.report(caught, errs[i], &hints[i]); errs[i] == nil {
+					catchers[i] = caught.test
+				}
 				return nil
 			})
 		}
 	}
 	err = errors.Join(tries.Wait(), errors.Join(errs...))
+	if unsound := passUnchanged(program, catchers); unsound != nil {
+		return errors.Join(err, unsound)
+	}
 	if update {
 		return errors.Join(err, writeHints(hints))
 	}
 	return err
+}
+
+// passUnchanged requires that the tests pass with no mutant chosen, since their catches would otherwise prove nothing.
+func passUnchanged(program string, tests []string) error {
+	var patterns []string
+	for _, test := range slices.Compact(slices.Sorted(slices.Values(tests))) {
+		if test != "" {
+			patterns = append(patterns, patternOf(test))
+		}
+	}
+	if patterns == nil {
+		return nil
+	}
+	caught, err := mutant{}.tryIn(program, [][]string{{"-test.run", strings.Join(patterns, "|")}})
+	if err != nil {
+		return fmt.Errorf("the unchanged code: %w", err)
+	} else if caught != nil {
+		return fmt.Errorf("the unchanged code fails the simulator's tests, so fix that first: %s", caught)
+	}
+	return nil
 }
 
 // report prints the mutant's fate at once, and sets the hint to the test that caught it.
