@@ -120,6 +120,7 @@ func TestTheEndOfObserveModeBreaksOffAnUpload(t *testing.T) {
 		if !stalls.Since(first) {
 			t.Fatalf("the machine did not stall, and yet: %v", err)
 		}
+		stall.CountRerun(t)
 		localtest.Eventually(t, send)
 	}
 	r.endObserving(t)

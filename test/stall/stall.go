@@ -5,6 +5,7 @@
 package stall
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -84,6 +85,9 @@ func (m *Meter) During(began, ended time.Time) bool {
 	// The present beat counts, since the caller may wake from a stall before the meter does.
 	return overlaps(span{m.beat, time.Now()}) || slices.ContainsFunc(m.stalls, overlaps)
 }
+
+// CountRerun notes that a test tries again after a stall. CI counts these lines, also in tests that pass.
+func CountRerun(t testing.TB) { fmt.Println("RERUN AFTER A STALL:", t.Name()) }
 
 // Since is During for a try that has just ended.
 func (m *Meter) Since(began time.Time) bool { return m.During(began, time.Now()) }

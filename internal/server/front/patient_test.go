@@ -30,6 +30,7 @@ func (u *user) insist(ctx context.Context, attempt func() reason.Reason) (unsure
 		if !again || !u.stalls.Since(began) || time.Since(began) > deadline || !backoff.Wait(ctx, failures) {
 			return unsure
 		}
+		stall.CountRerun(u)
 		unsure = unsure || r.Uncertain()
 	}
 }

@@ -54,8 +54,11 @@ type stage struct {
 
 // run returns the violations in the adapter's rows.
 func run(t *testing.T, a *adapter, endings ...ending) (found []violation) {
-	stalls := stall.Start(t)
+	stalls, plays := stall.Start(t), 0
 	delayed := lastingDelays(t, endings, stalls.During, func(endings []ending) []*record {
+		if plays++; plays > 1 {
+			stall.CountRerun(t)
+		}
 		records, secrets := playRows(t, a, endings)
 		found = append(found, judge(records, a, secrets)...)
 		return records

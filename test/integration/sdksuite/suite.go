@@ -158,6 +158,7 @@ func slowButAlive(w *world) {
 			if !stalls.Since(began) {
 				w.t.Fatalf("the machine did not stall, and the holder got %+v", got)
 			}
+			stall.CountRerun(w.t)
 			w.t.Logf("the holder has lost %s: %s", keys[i], w.expect(got, "UNAVAILABLE").Message)
 			w.expect(rival.decide(effect), "committed")
 		}
