@@ -1,5 +1,5 @@
 #!/bin/bash
-# Checks each model exhaustively, and each of its mutants. It fails unless the
+# Checks each model, or those named, exhaustively, and each of its mutants. It fails unless the
 # design has no violation and every mutant breaks an assertion. Needs spin and a C compiler.
 set -euo pipefail
 
@@ -29,7 +29,8 @@ check() {
 }
 
 searches() {
-  for model in "$(cd "$(dirname "$0")" && pwd)"/*.pml; do
+  for model; do
+    model=$(cd "$(dirname "$model")" && pwd)/$(basename "$model")
     # Every flag that the model tests is a mutant, so a new one cannot be left out.
     mutants=$(awk '/^#if(n)?def / {print $2}' "$model" | sort -u)
     [ -n "$mutants" ] || { echo "FAIL $model: the model has no mutants" >&2; exit 1; }
@@ -43,5 +44,7 @@ work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 export work
 export -f check fail
+[ $# -gt 0 ] || set -- "$(dirname "$0")"/*.pml
 # A search can take a gigabyte, so only half the processors run one.
-searches | xargs -0 -n 2 -P $((($(getconf _NPROCESSORS_ONLN) + 1) / 2)) bash -euo pipefail -c 'check "$@"' -
+at_once=${SEARCHES:-$((($(getconf _NPROCESSORS_ONLN) + 1) / 2))}
+searches "$@" | xargs -0 -n 2 -P "$at_once" bash -euo pipefail -c 'check "$@"' -

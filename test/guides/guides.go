@@ -33,7 +33,7 @@ const (
 )
 
 // notCopied names what tools put in a checkout.
-var notCopied = []string{".git", "bin", "dist", "node_modules", ".venv", "__pycache__"}
+var notCopied = []string{".git", "bin", "dist", "node_modules", ".venv", "__pycache__", ".mypy_cache", ".ruff_cache"}
 
 // step is one ```sh block.
 type step struct {

@@ -8,4 +8,4 @@ if ! command -v chromium >/dev/null || ! command -v certutil >/dev/null; then
   DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends chromium fonts-inter libnss3-tools
 fi
 command -v npm >/dev/null || { echo "npm is missing; install Node.js 20.15 or later and run this again" >&2; exit 1; }
-npm ci --engine-strict --ignore-scripts --no-audit --no-fund
+bash ../npm-ci.sh . --engine-strict --ignore-scripts

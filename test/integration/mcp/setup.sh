@@ -11,11 +11,11 @@ if [ "$(node -p 'parseInt(process.versions.node)')" -lt 20 ]; then
   echo "The official MCP client needs Node.js 20, and this is $(node --version); put a newer one on PATH." >&2
   exit 1
 fi
-npm ci --prefix ../../../examples/mcp --no-audit --no-fund
-npm ci --ignore-scripts --no-audit --no-fund --loglevel error
+bash ../npm-ci.sh ../../../examples/mcp
+bash ../npm-ci.sh . --ignore-scripts --loglevel error
 
 # The conformance suite needs Node.js 22. The test looks for it here first.
-if [ "$(node -p 'parseInt(process.versions.node)')" -lt 22 ]; then
+if [ "$(node -p 'parseInt(process.versions.node)')" -lt 22 ] && [ ! -x node_modules/.node/bin/node ]; then
   if ! command -v micromamba >/dev/null; then
     echo "MCP's conformance suite needs Node.js 22; put it, or micromamba to install it, on PATH." >&2
     exit 1

@@ -25,6 +25,15 @@ const (
 	seventhRelease = "87737a38c2466802ec3c68052200d1d865386fa6"
 )
 
+// CI runs this with its other builds, so that none of them slows a cluster.
+func TestEachReleaseBuilds(t *testing.T) {
+	for _, commit := range []string{
+		secondRelease, thirdRelease, fourthRelease, fifthRelease, sixthRelease, seventhRelease,
+	} {
+		run(t, "", localtest.Release(t, commit), "--help")
+	}
+}
+
 // fromEachRelease runs a test for each release from the fifth on.
 func fromEachRelease(t *testing.T, test func(t *testing.T, release string, version topology.Version)) {
 	t.Run("version 5", func(t *testing.T) { test(t, fifthRelease, topology.FifthVersion) })

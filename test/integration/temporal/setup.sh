@@ -5,7 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")"
 
 bash ../typescript/setup.sh
-(cd ../../../sdk/temporal && npm ci --engine-strict --ignore-scripts --no-audit --no-fund)
+bash ../npm-ci.sh ../../../sdk/temporal --engine-strict --ignore-scripts
 
 [ -x .venv/bin/temporal ] && exit 0
 command -v micromamba >/dev/null || { echo "micromamba is missing; install it and run this again" >&2; exit 1; }

@@ -5,4 +5,4 @@ cd "$(dirname "$0")/../../../sdk/typescript"
 
 command -v jq >/dev/null || { apt-get update -qq && apt-get install -y -qq jq; }
 command -v npm >/dev/null || { echo "npm is missing; install Node.js 20.15 or later and run this again" >&2; exit 1; }
-npm ci --engine-strict --ignore-scripts --no-audit --no-fund
+bash ../../test/integration/npm-ci.sh . --engine-strict --ignore-scripts
