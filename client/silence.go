@@ -50,6 +50,19 @@ func (s *silence) pong(now instant) {
 	s.pingedAt = 0
 }
 
+// countTick returns the ticks of silence that the server's lateness does not excuse.
+func (s *silence) countTick(now instant) (quiet int) {
+	if s.arrived.Swap(false) {
+		s.quiet = 0
+	}
+	if s.quiet++; now-s.lateAt < lateLapse {
+		return s.quiet - int(lateFactor*s.late/watchTick)
+	}
+	return s.quiet
+}
+
+func (s *silence) needsPing() bool { return s.quiet >= pingTicks && s.pingedAt == 0 }
+
 // ping needs the mutex.
 func (l *link) ping(now instant) {
 	l.pingedAt, l.pingOffset, l.control = now, l.written, framing.Append(l.control, framing.Ping, 0, nil)
@@ -57,15 +70,9 @@ func (l *link) ping(now instant) {
 
 // listen counts a tick, and reports whether the server may have stopped. It needs the mutex.
 func (l *link) listen(now instant) (silent bool) {
-	if l.arrived.Swap(false) {
-		l.quiet = 0
-	}
-	if l.quiet++; l.quiet >= pingTicks && l.pingedAt == 0 && l.wire != nil {
+	p, quiet := l.port, l.countTick(now)
+	if l.needsPing() && l.wire != nil {
 		l.ping(now)
-	}
-	p, quiet := l.port, l.quiet
-	if now-l.lateAt < lateLapse {
-		quiet -= int(lateFactor * l.late / watchTick)
 	}
 	silent = quiet >= doubtTicks
 	if l.read < l.largestEnd {

@@ -60,7 +60,7 @@ func main() {
 		Callers: rpcserver.Callers{ByKey: func(string) connlimit.Caller { return connlimit.Caller{Name: "pool"} }},
 	})
 	apiv1.RegisterSinkServer(api, apiv1.UnimplementedSinkServer{})
-	listener := check(readloop.Listener(ctx, check(net.Listen("tcp", "127.0.0.1:0"))))
+	listener := check(readloop.Listener(ctx, check(net.Listen("tcp", "127.0.0.1:0")), nil))
 	keys := httptest.NewTLSServer(nil)
 	keys.Close()
 	limits := connlimit.Limits{

@@ -21,7 +21,7 @@ type guests struct {
 // AwaitRound returns at once unless the socket's loop has more than it can read. Then a few return in each round.
 // It also returns when gone is closed.
 func (s *Socket) AwaitRound(kind Guest, gone <-chan struct{}) {
-	g := &s.loop.guests
+	g := &s.loop().guests
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if !g.mustWait {

@@ -8,4 +8,6 @@ import (
 )
 
 // Listener returns its argument, since only Linux has loops.
-func Listener(_ context.Context, inner net.Listener) (net.Listener, error) { return inner, nil }
+func Listener(_ context.Context, inner net.Listener, _ func(Loop) Worker) (net.Listener, error) {
+	return inner, nil
+}

@@ -20,7 +20,7 @@ import (
 )
 
 func listen(ctx context.Context, t *testing.T) net.Listener {
-	l := must.Get(Listener(ctx, must.Get(net.Listen("tcp", "127.0.0.1:0"))))
+	l := must.Get(Listener(ctx, must.Get(net.Listen("tcp", "127.0.0.1:0")), nil))
 	t.Cleanup(func() { l.Close() })
 	return l
 }
@@ -68,7 +68,7 @@ func TestWhateverEndsALoanIsSeenByTheNextRead(t *testing.T) {
 				s.awaitLoan(t)
 				c.end(ends{caller, s, stop})
 			})
-			s.Lend(Pipelined, func(Pressure) bool { return true })
+			s.Lend(Pipelined, func(Pressure, Worker) bool { return true })
 			ending.Wait()
 			if c.want == nil {
 				must.Get(caller.Write([]byte("y")))
@@ -101,7 +101,7 @@ func TestNoByteIsLostAsLoansBeginAndEnd(t *testing.T) {
 			var got bytes.Buffer
 			for got.Len() < len(sent) {
 				limit := min(got.Len()+readSize*3/2, len(sent))
-				s.Lend(Line(i)%lineCount, func(Pressure) bool {
+				s.Lend(Line(i)%lineCount, func(Pressure, Worker) bool {
 					_, err := io.CopyN(&got, s, int64(limit-got.Len()))
 					return errors.Is(err, ErrDrained)
 				})
@@ -115,17 +115,27 @@ func TestNoByteIsLostAsLoansBeginAndEnd(t *testing.T) {
 	all.Wait()
 }
 
+func loneLoop() *loop {
+	p := &loop{set: new(set)}
+	p.set.loops = []*loop{p}
+	p.set.active.Store(1)
+	return p
+}
+
 // pressures has a loop serve that many sockets, all ready at once, on a simulated clock. Each reader takes the cost.
 // It returns how many readers were told each pressure.
 func pressures(t *testing.T, in Line, sockets int, cost func(turn int) time.Duration) (told [Shedding + 1]int) {
-	zeros := must.Get(os.Open("/dev/zero"))
-	defer zeros.Close()
+	pair := must.Get(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0))
+	defer unix.Close(pair[0])
+	defer unix.Close(pair[1])
+	zeros := pair[0]
+	must.Get(unix.Write(pair[1], make([]byte, sockets)))
 	synctest.Test(t, func(*testing.T) {
-		var p loop
+		p := loneLoop()
 		var q line
 		for i := range sockets {
-			l := &loan{socket: new(Socket), fd: int(zeros.Fd()), line: in}
-			l.socket.loan, l.reader = l, func(pressure Pressure) bool {
+			l := &loan{socket: &Socket{loops: p.set}, fd: zeros, line: in}
+			l.socket.loan, l.reader = l, func(pressure Pressure, _ Worker) bool {
 				time.Sleep(cost(i))
 				told[pressure], l.socket.loan = told[pressure]+1, nil
 				return false
@@ -167,9 +177,9 @@ func TestNeitherAPauseNorAFewSlowReadersCountAsBeingBehind(t *testing.T) {
 
 func TestGuestsWaitOnlyWhileALoopHasABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &Socket{loop: new(loop)}
+		s := &Socket{loops: loneLoop().set}
 		s.AwaitRound(Request, nil)
-		s.loop.guests.release(true)
+		s.loop().guests.release(true)
 		gone := make(chan struct{})
 		close(gone)
 		s.AwaitRound(Request, gone)
@@ -177,7 +187,7 @@ func TestGuestsWaitOnlyWhileALoopHasABacklog(t *testing.T) {
 			go s.AwaitRound(Request, nil)
 		}
 		synctest.Wait()
-		first, second := s.loop.guests.release(true), s.loop.guests.release(false)
+		first, second := s.loop().guests.release(true), s.loop().guests.release(false)
 		if first != 1 || second != 0 {
 			t.Errorf("two rounds left %d and %d guests waiting", first, second)
 		}
@@ -194,7 +204,7 @@ func TestNoArrivalRingsTheBellOfALoopThatIsAwake(t *testing.T) {
 	must.Do(t, unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, arrivals, &event))
 	arrive := func() { must.Get(unix.Write(arrivals, []byte{0, 0, 0, 1, 0, 0, 0, 0})) }
 	time.AfterFunc(20*time.Millisecond, arrive)
-	p.await()
+	p.await(time.Time{})
 	arrive()
 	if rings, _ := unix.EpollWait(p.bell, make([]unix.EpollEvent, 1), 0); rings > 0 || len(p.poll()) != 1 {
 		t.Errorf("the bell rang %d times, or the arrival was lost", rings)

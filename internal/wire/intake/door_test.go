@@ -71,7 +71,7 @@ func (r *rig) offer(conn *connlimit.Conn, op framing.Op, root string, n int) int
 		text := keyring.Mint(ident.Carrier{Birth: ident.NewRoot(root, 1)}, nil)
 		request = &apiv1.CommitRequest{Token: text, Payload: large}
 	}
-	call, before := Call{Ticket{Caller: r, Op: op}, must.Get(proto.Marshal(request))}, r.overloaded
+	call, before := Call{Ticket: Ticket{Caller: r, Op: op}, Request: must.Get(proto.Marshal(request))}, r.overloaded
 	r.door.Take(&Batch{Conn: conn, Pressure: r.pressure, Calls: slices.Repeat([]Call{call}, n)})
 	return n - (r.overloaded - before)
 }
@@ -195,7 +195,8 @@ func TestACallCannotShowTheDoorOneTokenAndTheDecoderAnother(t *testing.T) {
 		if err := decoded.UnmarshalVTUnsafe(request); err != nil || decoded.Token != "own" {
 			t.Fatalf("the decoder reads the token %q (%v)", decoded.Token, err)
 		}
-		r.door.Take(&Batch{Conn: r.proven(), Calls: []Call{{Ticket{Caller: r, Op: framing.Commit}, request}}})
+		call := Call{Ticket: Ticket{Caller: r, Op: framing.Commit}, Request: request}
+		r.door.Take(&Batch{Conn: r.proven(), Calls: []Call{call}})
 		if len(r.held) != 0 || r.last != reason.Invalid {
 			t.Errorf("%q reached the backend, or got %q", request, r.last)
 		}

@@ -46,7 +46,7 @@ func newFrameRig(t *testing.T) *frameRig {
 	apiv1.RegisterSinkServer(r.server, r)
 	r.web = httptest.NewUnstartedServer(r.server)
 	pool := connlimit.New(connlimit.Limits{Connections: 64, KnownBytes: 1 << 30, AnonymousBytes: 1 << 30})
-	r.web.Listener = pool.Listener(must.Get(readloop.Listener(t.Context(), r.web.Listener)))
+	r.web.Listener = pool.Listener(must.Get(readloop.Listener(t.Context(), r.web.Listener, nil)))
 	connlimit.Watch(r.web.Config, nil)
 	r.web.StartTLS()
 	t.Cleanup(r.web.Close)
@@ -188,7 +188,7 @@ func TestALoopRefusesAllThatHasArrivedWithOneWrite(t *testing.T) {
 	limited := connlimit.New(connlimit.Limits{Connections: 8, AnonymousBytes: 1 << 20}).Add(conn)
 	limited.QueueWrites(time.Minute)
 	c := &frameConn{server: newFrameRig(t).server, conn: conn, limited: limited}
-	if kept := c.takeArrived(readloop.Shedding); !kept || len(conn.writes) != 1 {
+	if kept := c.takeArrived(readloop.Shedding, nil); !kept || len(conn.writes) != 1 {
 		t.Fatalf("the loop wrote %d times, and kept the loan: %v", len(conn.writes), kept)
 	}
 	if refusals := bytes.Count(conn.writes[0], []byte(reason.Overloaded)); refusals != calls {

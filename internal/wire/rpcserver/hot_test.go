@@ -80,7 +80,7 @@ func serveMirror(t testing.TB, hot bool, held chan func()) *mirror {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if listener, err = readloop.Listener(t.Context(), listener); err != nil {
+	if listener, err = readloop.Listener(t.Context(), listener, nil); err != nil {
 		t.Fatal(err)
 	}
 	life, m := t.Context(), &mirror{address: listener.Addr().String(), held: held}
