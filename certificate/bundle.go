@@ -75,6 +75,15 @@ func (c *Certificate) onDeclarations() (n uint64) {
 	return n
 }
 
+// IsQuiescent reports that one of the bundle's certificates is quiescent, or is a part of a stop that is.
+func (b *Bundle) IsQuiescent(s Summary) bool {
+	if s.Verdict != VerdictPart {
+		return s.Verdict == VerdictQuiescent
+	}
+	_, isWhole := slices.BinarySearch(b.Index.WholeStops, s.Stop.Carrier)
+	return isWhole
+}
+
 // IsBundle reports whether a file that starts with these bytes is meant as a bundle. It needs two.
 func IsBundle(start []byte) bool { return bytes.HasPrefix(start, []byte("PK")) }
 

@@ -28,6 +28,8 @@ const (
 	VerdictQuiescent Verdict = "quiescent"
 	// VerdictNotFullyFenced would be quiescent, but for an observed service.
 	VerdictNotFullyFenced Verdict = "not-fully-fenced"
+	// VerdictPart would be quiescent, but is only a part of a stop. A bundle can show the whole.
+	VerdictPart Verdict = "part"
 	// VerdictIndeterminate is final, with at least one indeterminate carrier.
 	VerdictIndeterminate Verdict = "indeterminate"
 	// VerdictPending is provisional.

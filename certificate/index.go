@@ -37,6 +37,9 @@ type Index struct {
 	Selection *Selection `json:"selection,omitempty"`
 	// Pending has the rest of the selection's epochs, in the same order.
 	Pending []PendingEntry `json:"pending,omitempty"`
+	// WholeStops has, ascending, the carriers of the listed parts whose stops were acknowledged under all their roots.
+	// Any cut of such a stop that the index lacks had no indeterminate carrier and no observed service.
+	WholeStops []string `json:"wholeStops,omitempty"`
 }
 
 // IndexEntry pins one certificate's bytes.
@@ -131,6 +134,9 @@ func (x *Index) check() error {
 		if i > 0 && compareEntries(x.Certificates[i-1], e) >= 0 {
 			return fmt.Errorf("%q is listed twice, or out of order", root)
 		}
+	}
+	if !slices.IsSorted(x.WholeStops) {
+		return errors.New("its whole stops are out of order")
 	}
 	if x.Selection != nil {
 		if err := x.Selection.check(); err != nil {

@@ -25,6 +25,8 @@ type Stop struct {
 	Carrier string `json:"carrier"`
 	// Rest is set if the stop is partial, which means that it may lack some of the carrier's descendants.
 	Rest Rest `json:"rest,omitzero"`
+	// Part is set if the carrier has had other roots, under which this certificate says nothing of its descendants.
+	Part bool `json:"part,omitzero"`
 }
 
 // Rest says what has become of the descendants that a partial stop may lack. A later stop of the same carrier, or the
@@ -41,6 +43,9 @@ const (
 
 // IsSeal reports the stop of carriers that had ended, which the authority makes by itself. See Seals.
 func (s *Stop) IsSeal() bool { return s != nil && s.Carrier == "" }
+
+// IsPart reports the stop, under one root, of a carrier that has had several.
+func (s *Stop) IsPart() bool { return s != nil && s.Part }
 
 // StopManifestDigest returns the digest of the manifest of the stop with that id. A seal names the ordinal 0.
 func StopManifestDigest(id, root ident.Root, named ident.Carrier, entries iter.Seq[*Entry]) [32]byte {
@@ -74,6 +79,8 @@ func (ev *evidence) digestStop(in *Input) (err error) {
 		return fmt.Errorf("it is the stop of %.160q, which is not in its manifest", in.Stop.Carrier)
 	case !slices.Contains([]Rest{"", RestElsewhere, RestForced}, in.Stop.Rest):
 		return fmt.Errorf("it is a partial stop, and calls the rest %.40q", in.Stop.Rest)
+	case ev.isSeal && in.Stop.Part:
+		return errors.New("it is a seal, and is called a part of a stop")
 	case in.Format != SecondFormat || in.Services != nil || in.Stop.Root == in.Root.Name():
 		return errors.New("it is called a stop, and has the name or the fields of a root's certificate")
 	}

@@ -39,6 +39,9 @@ func (c *Certificate) WriteSummary(w io.Writer) error {
 			line("stop", fmt.Sprintf("%s, of carrier %s and its descendants", c.Root, s.Carrier))
 		}
 		line("under", fmt.Sprintf("%s, epoch %d, whose other carriers this does NOT cover", s.Root, s.Epoch))
+		if s.Part {
+			line("part", "the carrier has had other roots, which this does NOT cover; verify the incident's bundle")
+		}
 	} else {
 		line("root", fmt.Sprintf("%s, epoch %d", c.Root, c.Epoch))
 	}

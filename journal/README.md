@@ -36,6 +36,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Rows that version 1 did not sign](unsigned-fields.md)
 - [Whole bundles](whole-bundles.md)
 - [Stopping and finishing one carrier](stopping-one-carrier.md)
+- [A part of a stop never passes for the whole](parts-of-a-stop.md)
 - [Sealing finished carriers](sealing-finished-carriers.md)
 - [A retried job's sealed agent gets no new carrier](a-retry-meets-a-sealed-agent.md)
 

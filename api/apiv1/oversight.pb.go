@@ -1033,6 +1033,7 @@ type Holder struct {
 	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// As in Revocation, or "suspended", or "unknown" if its shard did not answer.
 	// Under one that is "cut", "fenced" or "unconfirmed", a call of the carrier may still land.
+	// A part of a stop that has ended here is "drained", however the other parts stand.
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// It is suspended, but that is not known to have taken hold, so a call of the carrier may still land.
 	Suspending bool `protobuf:"varint,4,opt,name=suspending,proto3" json:"suspending,omitempty"`

@@ -152,7 +152,7 @@ type Revocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// "live", "cut", "fenced", "acknowledged" or "forced".
+	// "live", "cut", "fenced", "acknowledged" or "forced", or "drained" while a part of a stop waits for the others.
 	State        string  `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	Acknowledged bool    `protobuf:"varint,4,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	Forced       bool    `protobuf:"varint,5,opt,name=forced,proto3" json:"forced,omitempty"`
@@ -180,6 +180,7 @@ type Revocation struct {
 	OpenPermits uint32 `protobuf:"varint,17,opt,name=open_permits,json=openPermits,proto3" json:"open_permits,omitempty"`
 	// It is cut, and its shard's new leader cannot tell yet whether the last one acknowledged it. If that one did,
 	// the acknowledgement stands. Only Revoke and ListRoots say so. The calls about one epoch fail as UNAVAILABLE.
+	// The same goes for a drained part of a stop, while another root of its carrier does not answer.
 	Unconfirmed bool `protobuf:"varint,18,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The epoch is archived, and this answer did not wait for the archive. It has the state and the counts, and
 	// lacks the services, the survivors, and who revoked it, when and why. Only Revoke and GetIncident say so,
@@ -193,7 +194,10 @@ type Revocation struct {
 	Suspension *Suspension `protobuf:"bytes,100,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	// Set if this is the stop of one carrier. Root is then the stop's own id, and epoch is 1. Every call that reads
 	// a revoke, a certificate or a ledger takes that id.
-	Stop          *Stop `protobuf:"bytes,400,opt,name=stop,proto3" json:"stop,omitempty"`
+	Stop *Stop `protobuf:"bytes,400,opt,name=stop,proto3" json:"stop,omitempty"`
+	// This part of a stop has ended under its own root, with no abandoned permit, so its certificate can be fetched.
+	// That is no acknowledgement: state, acknowledged and forced then speak of the whole stop.
+	Drained       bool `protobuf:"varint,870,opt,name=drained,proto3" json:"drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,14 +393,23 @@ func (x *Revocation) GetStop() *Stop {
 	return nil
 }
 
+func (x *Revocation) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
 // What a stop is about. It withdraws one epoch's authority from a carrier and its descendants.
 type Stop struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Both are empty for a seal, which is the stop of carriers that had finished.
-	Carrier       string `protobuf:"bytes,3,opt,name=carrier,proto3" json:"carrier,omitempty"`
-	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Carrier string `protobuf:"bytes,3,opt,name=carrier,proto3" json:"carrier,omitempty"`
+	Name    string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	// The carrier has had several roots, and this is its stop under one of them. Since cluster version 8.
+	Part          bool `protobuf:"varint,870,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +470,13 @@ func (x *Stop) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *Stop) GetPart() bool {
+	if x != nil {
+		return x.Part
+	}
+	return false
 }
 
 // A pause of one epoch.
@@ -657,6 +677,7 @@ type Wait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "fence", "permit" or "release", or "archive" while a partition reads a stop's rows from there.
 	// It is "descendants" while a stop may have missed some, and no other cut has ended them yet.
+	// It is "parts" while a drained part of a stop waits for its carrier's other roots.
 	Step string `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
 	// Empty for a release, which waits for an authority shard.
 	Service string `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
@@ -1587,7 +1608,7 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12:\n" +
 	"\vrevocations\x18\x03 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\x12\x18\n" +
-	"\arebound\x18\x04 \x03(\tR\arebound\"\xfa\x05\n" +
+	"\arebound\x18\x04 \x03(\tR\arebound\"\x95\x06\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
@@ -1620,12 +1641,14 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\n" +
 	"suspension\x18d \x01(\v2\x18.rootfence.v1.SuspensionR\n" +
 	"suspension\x12'\n" +
-	"\x04stop\x18\x90\x03 \x01(\v2\x12.rootfence.v1.StopR\x04stop\"^\n" +
+	"\x04stop\x18\x90\x03 \x01(\v2\x12.rootfence.v1.StopR\x04stop\x12\x19\n" +
+	"\adrained\x18\xe6\x06 \x01(\bR\adrained\"s\n" +
 	"\x04Stop\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x18\n" +
 	"\acarrier\x18\x03 \x01(\tR\acarrier\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\"\xf6\x01\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12\x13\n" +
+	"\x04part\x18\xe6\x06 \x01(\bR\x04part\"\xf6\x01\n" +
 	"\n" +
 	"Suspension\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +

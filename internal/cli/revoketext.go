@@ -149,8 +149,12 @@ func writeSaved(w io.Writer, dir string, saved []*incident.Saved, seals ...*inci
 			count(provisional, "provisional certificate"))
 	}
 	say(w, "Carriers: %s.", certificate.Total(summaries))
+	if slices.ContainsFunc(saved, func(s *incident.Saved) bool { return s.Summary.Stop.IsPart() }) {
+		say(w, "A part of a stop covers only one root. `rootfence bundle --incident-id` proves the whole.")
+	}
 	for _, s := range saved {
-		if s.Final && s.Verdict != certificate.VerdictQuiescent || s.Counts.Rebound > 0 {
+		isClean := s.Verdict == certificate.VerdictQuiescent || s.Verdict == certificate.VerdictPart
+		if s.Final && !isClean || s.Counts.Rebound > 0 {
 			say(w, "  look at %s/%d (%s): %s", s.Root, s.Epoch, s.Counts, s.File)
 		}
 		for _, kept := range s.Kept {

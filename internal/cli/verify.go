@@ -49,6 +49,8 @@ It checks every signature and recomputes every carrier's bucket from the evidenc
 For a bundle it also checks the signed index and each certificate's ledger rows, and says whether the
 bundle has every epoch of an incident or a period.
 
+The stop of a rebound carrier has a part under each root, and only a bundle can show the whole.
+
 Exit status: 0 if valid and quiescent; 3 if valid, with another verdict, if a bundle does not say
 that it is whole, or if rows have fields that version 1 did not sign; 1 otherwise.`,
 		Example: `  rootfence verify run-42.dsse.json --trust trust.json --tree
@@ -198,7 +200,7 @@ func verifyBundleFile(file *os.File, trust *certificate.Trust) (*verifyResult, e
 // isQuiescent reports that every epoch that the index names is.
 func isQuiescent(bundle *certificate.Bundle) bool {
 	return len(bundle.Index.Pending) == 0 && !slices.ContainsFunc(bundle.Summaries, func(s certificate.Summary) bool {
-		return s.Verdict != certificate.VerdictQuiescent
+		return !bundle.IsQuiescent(s)
 	})
 }
 

@@ -46,10 +46,10 @@ func writeBundleSummary(out io.Writer, bundle *certificate.Bundle) {
 		// These count certificates, since two of them may have the same outcome.
 		onPersonsWord, onDeclarations = onPersonsWord+min(s.OnPersonsWord, 1), onDeclarations+min(s.OnDeclarations, 1)
 		rows.Add(s.Ledger)
-		if s.Verdict == certificate.VerdictQuiescent {
+		if bundle.IsQuiescent(s) {
 			quiescent++
 		}
-		if s.Verdict != certificate.VerdictQuiescent || s.Counts.Rebound > 0 {
+		if !bundle.IsQuiescent(s) || s.Counts.Rebound > 0 {
 			unsettled = append(unsettled, s)
 		}
 	}

@@ -291,10 +291,8 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [A carrier's stop under one root is acknowledged while a descendant's call is open under another](authority/birth-roots-stop-passes-open-call.md) | open |
 | [No certificate just after an acknowledgement](authority/no-certificate-after-acknowledgement.md) | open |
 | [The list of incidents counts a finished root once for each stopped carrier](authority/incident-list-counts-late-stops.md) | fixed in part |
-| [A partial stop is shown as acknowledged while a descendant acts](authority/partial-stop-is-shown-acknowledged.md) | fixed in part |
 | [After a rebind back to the birth root, children were still born under the other root](authority/rebind-back-changes-nothing.md) | fixed in part |
 | [An identity's repeated CreateRoot is refused](authority/repeated-create-by-identity-is-refused.md) | fixed in part |
 | [A seal's certificate places a carrier on a person's word, and names no person](authority/seal-names-no-person.md) | fixed in part |
@@ -305,6 +303,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A webhook did not hear of a seal's amendment](authority/amended-seal-is-never-announced.md) | fixed |
 | [An amendment gave no event](authority/amendment-gets-no-revision.md) | fixed |
 | [The audit log recorded the resume of a service that was not resumed](authority/audit-invents-a-services-resume.md) | fixed |
+| [A carrier's stop under one root is acknowledged while a descendant's call is open under another](authority/birth-roots-stop-passes-open-call.md) | fixed |
 | [A block revoked newer roots, and called them live](authority/block-calls-revoked-roots-live.md) | fixed |
 | [A label in the other Unicode form matched nothing](authority/block-unicode-form.md) | fixed |
 | [A bundle passed with data in a directory's entry](authority/bundle-hides-data-in-a-directory.md) | fixed |
@@ -335,6 +334,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [During an upgrade, a list by a label with K missed a root that had the Kelvin sign](authority/list-misses-kelvin-sign.md) | fixed |
 | [A key's first revoke spared roots, because another key had used its request id](authority/other-keys-request-id-spares-roots.md) | fixed |
 | [Page tokens named other issuers' roots](authority/page-token-names-foreign-roots.md) | fixed |
+| [A partial stop is shown as acknowledged while a descendant acts](authority/partial-stop-is-shown-acknowledged.md) | fixed |
 | [A pending revoke hid a failure from scripts](authority/pending-hides-exit-1.md) | fixed |
 | [A pending revoke did not name a carrier that went on](authority/pending-report-names-no-survivor.md) | fixed |
 | [After a restore, a root whose revoke was pending had no incident](authority/pending-revoke-loses-its-incident.md) | fixed |

@@ -72,6 +72,7 @@ const (
 	stopAnswersAreWhole
 	stopsKeepTheirAnswer
 	stopsOutlastOtherRoots
+	partsPassForNoWhole
 	staleViewsStopNoReplay
 	noPanicOrRace
 	enoughTraffic
@@ -158,6 +159,8 @@ var promises = [checkCount]string{
 		"those is, and is REVOKED only after a seal",
 	stopsKeepTheirAnswer:   "a stop that is repeated gets its first answer, also after a revoke, a seal or the archive",
 	stopsOutlastOtherRoots: "a repeated stop names its stop under a later root, and not that root's archived revoke",
+	partsPassForNoWhole: "no answer, event or certificate calls a stop acknowledged before it has ended under each " +
+		"root of its carrier, and none takes that back",
 	staleViewsStopNoReplay: "P2, P7: a stale view stops no replay, unless the node cannot reach the control group",
 	noPanicOrRace:          "no process panics, and the race detector reports nothing",
 	enoughTraffic:          "the run has exercised each kind of result, settlement and rotation",

@@ -77,6 +77,8 @@ type epoch struct {
 	// cutSent is the start of the first revoke that may have taken effect.
 	cutSent   instant
 	sightings []sighting
+	// wholeSightings has what was said of the whole stop. The sightings of a part say only how that part stood.
+	wholeSightings []sighting
 	// issuer is the name of the key that created it.
 	issuer string
 	// shown has the answers that called its revoke final, and lastShown the one that came after the newest certificate.

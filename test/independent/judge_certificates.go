@@ -117,7 +117,7 @@ func (j *judgement) judgeFinal(e *epoch, s *statement) {
 			j.flag(exportsAreCovered, "%s has a row whose attempt or amendment no digest covers: %v", e, r)
 		}
 	}
-	verdict, forced := "quiescent", s.Stop.Rest == restForced
+	verdict, forced := s.cleanVerdict(), s.Stop.Rest == restForced
 	if forced {
 		verdict = bucketIndeterminate
 	}

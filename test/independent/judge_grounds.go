@@ -113,7 +113,7 @@ func (j *adapterJudgement) judgeRevision(e *epoch, s *statement) {
 		sum.add(a.Outcome, 1)
 		sums[a.Carrier] = sum
 	}
-	verdict := "quiescent"
+	verdict := s.cleanVerdict()
 	for i, entry := range s.Carriers {
 		first := e.final().Carriers[i]
 		if entry.counts != sums[entry.ID] || !j.bucketFits(e, entry, entry.counts) ||

@@ -15,7 +15,7 @@ func newPartialSample() *partialSample {
 	s.stops = append(s.stops, s.partial)
 	lead := &s.stop.final().Carriers[0]
 	certify(s.partial, *lead)
-	s.partial.final().Stop = stopStatement{"a", 1, s.lead.id, restElsewhere}
+	s.partial.final().Stop = stopStatement{Root: "a", Epoch: 1, Carrier: s.lead.id, Rest: restElsewhere}
 	lead.Ended = stopped
 	return s
 }

@@ -73,7 +73,7 @@ func (h *history) cutFor(c *carrier, e *epoch) instant {
 // endFor returns the time from which the carrier must not act under the epoch.
 func (j *judgement) endFor(c *carrier, e *epoch) instant {
 	end := func(e *epoch) instant { return j.ends[e] }
-	return min(j.firstFor(c, e, end), j.firstSeal(c, e, end))
+	return min(j.firstFor(c, e, end), j.firstSeal(c, e, end), j.wholeEndFor(c, e))
 }
 
 // signedRows returns the ledger as the leaves hash it. Those of a stop have its id in the place of the root.
@@ -97,10 +97,11 @@ func (j *judgement) judgeStop(e *epoch) {
 			j.flag(stopsTakeTheirSet, "%s was stopped, but not under %s", named.id, root)
 		}
 	}
+	j.judgeWholeStop(e)
 	if final == nil {
 		return // That is flagged as a revoke that never finished.
 	}
-	if want := (stopStatement{under.root, under.number, named.id, j.restOf(e)}); final.Stop != want {
+	if want := (stopStatement{under.root, under.number, named.id, j.restOf(e), j.isPart(e)}); final.Stop != want {
 		j.flag(stopsTakeTheirSet, "%s is the stop %v, and its certificate says %v", e, want, final.Stop)
 	}
 	if e.isPartial() {

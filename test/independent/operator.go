@@ -263,9 +263,16 @@ func (e *epoch) noteState(sent instant, state *apiv1.Revocation) {
 	if state.Unconfirmed && stageOf(state) == stageCut {
 		return
 	}
-	e.sightings = append(e.sightings, sighting{sent, now(), stageOf(state)})
+	own := stageOf(state)
+	if e.isStop() {
+		e.wholeSightings = append(e.wholeSightings, sighting{sent, now(), own})
+	}
+	if state.Drained {
+		own = stageAcknowledged
+	}
+	e.sightings = append(e.sightings, sighting{sent, now(), own})
 	// An entry that is brief names no survivors.
-	if stageOf(state) >= stageAcknowledged && !state.Brief {
+	if own >= stageAcknowledged && !state.Brief {
 		e.shown = append(e.shown, state)
 	}
 }

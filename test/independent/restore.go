@@ -103,7 +103,7 @@ func (s *story) checkRestored(ctx context.Context, k keepsake) error {
 			return s.askAuthority(ctx, "GetRevocation", e.ref(), state)
 		})
 		switch same := final != nil && final.bytes == sha256.Sum256([]byte(reply.Envelope)); {
-		case same && status != 1 && state.Forced == final.Forced:
+		case same && status != 1 && (state.Forced && !state.Drained) == final.Forced:
 			s.count(restoredCount, 1)
 		case !same && !e.leaves && status == 3 && state.Forced && !state.Acknowledged:
 			s.count(lostCount, 1)

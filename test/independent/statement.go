@@ -79,6 +79,8 @@ type stopStatement struct {
 	Carrier string
 	// Rest is set only in a partial stop.
 	Rest string
+	// Part is set if the carrier has had other roots.
+	Part bool
 }
 
 func (s *statement) isStop() bool { return s.Stop != stopStatement{} }

@@ -22,6 +22,9 @@ import (
 
 const eventFinal, eventStuck, eventRevised = "certificate.final", "revoke.stuck", "certificate.revised"
 
+// eventWhole tells of the end of a stop in parts.
+const eventWhole = "stop.final"
+
 // backlogAfterFaults keeps the receiver down into the last loss of power.
 const backlogAfterFaults = 10 * time.Second
 
@@ -159,6 +162,9 @@ func (s *story) awaitEvents(ctx context.Context, e *epoch) {
 			})
 		}
 		newest := e.newest()
+		if newest != nil && newest.Stop.Part && e.stop.under == e.stop.named.birth && !has(eventWhole, 0) {
+			return false, nil
+		}
 		return newest == nil || has(eventFinal, 0) && (newest.Revision == 0 || has(eventRevised, newest.Revision)), nil
 	})
 	// The event is an acknowledgement too, and often the first that anyone hears.
@@ -167,6 +173,11 @@ func (s *story) awaitEvents(ctx context.Context, e *epoch) {
 			e.sightings = append(e.sightings, sighting{got: v.got, stage: stageForced})
 		} else if v.Type == eventFinal {
 			e.sightings = append(e.sightings, sighting{got: v.got, stage: stageAcknowledged})
+		}
+		if e.isStop() && v.Data.State == "acknowledged" {
+			e.wholeSightings = append(e.wholeSightings, sighting{got: v.got, stage: stageAcknowledged})
+		} else if v.Type == eventWhole {
+			e.wholeSightings = append(e.wholeSightings, sighting{got: v.got, stage: stageForced})
 		}
 	}
 }
@@ -190,7 +201,11 @@ func (j *judgement) judgeEvents(e *epoch) {
 		sameEnd := d.Revision == announced.Revision && (d.State == "forced") == announced.Forced &&
 			d.Carriers == uint64(len(announced.Carriers)) &&
 			d.Rebound == announced.Counts.Rebound && d.Indeterminate == announced.Counts.Indeterminate
-		if !sameCut || v.Type != eventStuck && !sameEnd || kinds[fmt.Sprint(v.Type, d.Revision)] > 1 {
+		isOfCertificate := v.Type == eventFinal || v.Type == eventRevised
+		if isOfCertificate && (d.State == "acknowledged") != (!announced.Forced && !announced.Stop.Part) {
+			j.flag(partsPassForNoWhole, "%s is %+v, and has the event %s", e, announced.Stop, v.body)
+		}
+		if !sameCut || isOfCertificate && !sameEnd || kinds[fmt.Sprint(v.Type, d.Revision)] > 1 {
 			j.flag(webhooksArrive, "%s has the counts %+v and %d events, such as %s",
 				e, announced.Counts, len(e.events), v.body)
 		}

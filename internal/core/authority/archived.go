@@ -7,6 +7,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/shardarchive"
 	"github.com/rootfence/rootfence/internal/wire/pb"
+	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -65,7 +66,8 @@ func (l archivingLeader) ReadPage(keys func() []string, then func([]ident.Root))
 // briefRevocation is what a tombstone says of its revoke.
 func briefRevocation(root ident.Root, record *pb.RootRecord, state string) *apiv1.Revocation {
 	return &apiv1.Revocation{
-		Root: root.Name(), Epoch: root.Epoch(), State: state, Acknowledged: !record.Forced, Forced: record.Forced,
+		Root: root.Name(), Epoch: root.Epoch(), State: state, Forced: record.Forced,
+		Acknowledged: state == "acknowledged", Drained: state == revocation.Drained,
 		Carriers: record.Carriers, Rebound: record.Survivors.GetRebound(),
 		Indeterminate: record.Survivors.GetIndeterminate(), Brief: true,
 		Observed: record.Observed, Incomplete: record.Loss != nil, Stop: describeStop(record.Stop),

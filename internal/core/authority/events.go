@@ -14,6 +14,7 @@ const (
 	eventFinal   = "certificate.final"
 	eventRevised = "certificate.revised"
 	eventStuck   = "revoke.stuck"
+	eventWhole   = "stop.final"
 )
 
 // announce queues the event of a final certificate, or of a later revision of it.
@@ -24,7 +25,7 @@ func (m *machine) announce(root ident.Root, record *pb.RootRecord, revision uint
 		return
 	}
 	event := &pb.Event{Type: eventFinal, TimeMs: timeMs, Revision: revision, Revocation: &apiv1.Revocation{
-		Root: root.Name(), Epoch: root.Epoch(), State: "acknowledged", Carriers: record.Carriers,
+		Root: root.Name(), Epoch: root.Epoch(), State: settledState(record), Carriers: record.Carriers,
 		RevokedBy: record.Cut.Actor, Reason: record.Cut.Reason, RevokedAt: formatTime(record.Cut.TimeMs),
 		Rebound: record.Survivors.GetRebound(), Indeterminate: record.Survivors.GetIndeterminate(),
 		Observed: record.Observed, Stop: describeStop(record.Stop),

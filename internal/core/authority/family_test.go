@@ -57,7 +57,11 @@ func (f *family) completeStop(carrier ident.Carrier) {
 	f.Run(time.Second)
 	for _, root := range roots {
 		state := ask(root).Revocation
-		f.Check(state.Acknowledged, "the stop of %s is pending: %v", carrier, state)
+		f.Check(state.Acknowledged || state.Drained, "the stop of %s is pending: %v", carrier, state)
+		if state.Stop.GetCarrier() == carrier.String() {
+			f.Check(state.Drained == (len(roots) > 1), "%s has had %d roots, and its stop is %v",
+				carrier, len(roots), state)
+		}
 	}
 }
 

@@ -102,7 +102,7 @@ func (r *reporter) state(root ident.Root, record *pb.RootRecord) string {
 	case record.Forced:
 		return "forced"
 	case r.acknowledged(root, record):
-		return "acknowledged"
+		return settledState(record)
 	case all(record.Partitions, r.revokes[root].fenced):
 		return "fenced"
 	}
@@ -115,10 +115,11 @@ func (r *reporter) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Rev
 	}
 	out := &apiv1.Revocation{
 		Root: root.Name(), Epoch: root.Epoch(), State: r.state(root, record),
-		Acknowledged: r.acknowledged(root, record), Forced: record.Forced, Incomplete: record.Loss != nil,
+		Forced: record.Forced, Incomplete: record.Loss != nil,
 		Suspension: describeSuspension(root, record), Observed: r.observed.during(record),
 		Stop: describeStop(record.Stop),
 	}
+	out.Acknowledged, out.Drained = out.State == "acknowledged", out.State == revocation.Drained
 	var partitions []uint32
 	out.Carriers, partitions = r.extent(root, record)
 	out.Services = make([]string, len(partitions))
@@ -134,7 +135,7 @@ func (r *reporter) revocation(root ident.Root, record *pb.RootRecord) *apiv1.Rev
 	switch {
 	case record.Cut == nil:
 		out.Shared = uint32(len(sharedOrdinals(record)) + len(record.Adopted))
-	case !record.Final && !out.Acknowledged:
+	case !record.Final && !revocation.HasEnded(out):
 		survivors = r.findSurvivors(root, record, v.evidence)
 		r.describePending(out, v, record)
 	case mustReadEvidence(record):

@@ -184,6 +184,7 @@ func (m *machine) stop(s *pb.StopCarrier, entry replica.Entry, timeMs int64) res
 		return planned
 	}
 	root, carrier := ident.Root(s.Root), ident.CarrierFromKey(s.Carrier)
+	m.oweWholeEvent(s)
 	if m.needsStopOrder(root, carrier) {
 		h := m.editHolding(carrier, m.root(root))
 		if h.StopOrder = s.Order; len(h.Holders) > 0 && m.version >= topology.SeventhVersion {
@@ -217,6 +218,7 @@ func (m *machine) stop(s *pb.StopCarrier, entry replica.Entry, timeMs int64) res
 
 func (m *machine) namedStop(root ident.Root, carrier ident.Carrier) *pb.StopRecord {
 	of := &pb.StopRecord{Root: []byte(root), Carrier: carrier.Key(), Name: m.carrierName(carrier, root, m.peek(root))}
+	of.Part = m.isInParts(root, carrier)
 	// An anchored step is shared even if it has no other root, and a restore must know that it had none.
 	if root == carrier.Birth && m.holding(carrier).GetGrants() > 0 && m.version >= topology.SeventhVersion {
 		of.Others = &pb.OtherRoots{Roots: m.otherRoots(root, carrier)}
@@ -315,6 +317,7 @@ func describeStop(stop *pb.StopRecord) *apiv1.Stop {
 	}
 	return &apiv1.Stop{
 		Root: root.Name(), Epoch: root.Epoch(), Carrier: ident.CarrierFromKey(stop.Carrier).String(), Name: stop.Name,
+		Part: stop.Part,
 	}
 }
 
@@ -364,6 +367,7 @@ func (r *role) decideStop(s *pb.StopCarrier, reply replica.Answer[*pb.StopState]
 		if root == carrier.Birth {
 			state.Abandoned = r.holding(carrier).GetAbandoned()
 			r.stopOrders.passOn(carrier)
+			r.wholeStops.follow(carrier)
 		}
 		answer := r.answerToStop(root, carrier)
 		if state.Partial = answer == "" && r.isPartial(s); state.Partial {

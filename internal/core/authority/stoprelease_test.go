@@ -53,7 +53,8 @@ func (w letGo) askToStop(root ident.Root, carrier ident.Carrier) *apiv1.Revocati
 func (w letGo) stop(root ident.Root, carrier ident.Carrier) ident.Root {
 	w.T.Helper()
 	status := w.askToStop(root, carrier)
-	w.Check(status.Acknowledged, "the stop of %s is not acknowledged: %v", carrier, status)
+	isPart := status.Stop.GetPart()
+	w.Check(status.Drained == isPart && status.Acknowledged != isPart, "the stop of %s is %v", carrier, status)
 	return ident.NewRoot(status.Root, status.Epoch)
 }
 

@@ -68,7 +68,7 @@ func (m *Mover) tombstoneOf(record *pb.RootRecord) *pb.RootRecord {
 			record.Loss != nil && !record.Unattended && record.Cut.GetActor() != revocation.ByRestore
 	}
 	if s := record.Stop; s != nil {
-		t.Stop = &pb.StopRecord{Root: s.Root, Carrier: s.Carrier, Name: s.Name}
+		t.Stop = &pb.StopRecord{Root: s.Root, Carrier: s.Carrier, Name: s.Name, Part: s.Part}
 	}
 	if s := record.Survivors; s.GetRebound()+s.GetIndeterminate() > 0 {
 		t.Survivors = &pb.Survivors{Rebound: s.Rebound, Indeterminate: s.Indeterminate}

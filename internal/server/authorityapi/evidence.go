@@ -3,6 +3,7 @@ package authorityapi
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -42,11 +43,11 @@ func (a *Server) confirmedState(ctx context.Context, state *apiv1.Revocation) (*
 		}
 		state = states[0]
 	}
-	if state.GetUnconfirmed() {
-		return nil, reason.Unavailable.Errorf("%s; try again", spellWaits(state))
-	}
 	if isFinal(state) && state.Indeterminate > 0 {
-		return cmp.Or(a.revise(ctx, &apiv1.RootEpoch{Root: state.Root, Epoch: state.Epoch}), state), nil
+		state = cmp.Or(a.revise(ctx, &apiv1.RootEpoch{Root: state.Root, Epoch: state.Epoch}), state)
+	}
+	if state = a.judgeParts(ctx, []*apiv1.Revocation{state}, time.Now())[0]; state.GetUnconfirmed() {
+		return nil, reason.Unavailable.Errorf("%s; try again", spellWaits(state))
 	}
 	return a.explainWaits(ctx, state)[0], nil
 }

@@ -239,6 +239,7 @@ func (a *Server) GetIncident(ctx context.Context, r *apiv1.GetIncidentRequest) (
 	if err != nil {
 		return nil, err
 	}
+	states = a.judgeParts(ctx, states, time.Now())
 	states, members = a.explainWaits(ctx, states...), min(members, len(states))
 	return &apiv1.GetIncidentResponse{
 		Incident: describeIncident(whole), Revocations: states[:members], EndedFirst: states[members:],

@@ -67,7 +67,10 @@ func (a *Server) takeList(
 		return nil, err
 	}
 	if slices.ContainsFunc(states, func(s *apiv1.Revocation) bool { return !isFinal(s) }) {
-		_, err = concludeRevoke(states, false)
+		_, err = concludeRevoke(a.judgeParts(ctx, states, time.Now()), false)
+		return nil, err
+	}
+	if index.WholeStops, err = a.wholeStopsAmong(ctx, states); err != nil {
 		return nil, err
 	}
 	if err := a.checkWholeBundles(); err == nil {
@@ -98,6 +101,9 @@ func (a *Server) takeWhole(
 	}
 	states, err := a.statesToIndex(ctx, whole.roots)
 	if err != nil {
+		return nil, err
+	}
+	if index.WholeStops, err = a.wholeStopsAmong(ctx, states); err != nil {
 		return nil, err
 	}
 	index.Selection, index.Incident = whole.selection, cmp.Or(index.Incident, whole.selection.Reason)

@@ -57,10 +57,7 @@ func (a *Server) reportOn(
 	until := time.Now().Add(wait)
 	states, err := a.look(ctx, roots)
 	if err == nil && wait > 0 {
-		err = eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, rootsPerChunk, func(c chunk[ident.Root]) error {
-			a.follow(ctx, c, states, until, nil)
-			return nil
-		})
+		a.followAll(ctx, states, until)
 	}
 	if err == nil {
 		err = a.askSuspended(ctx, states)
@@ -69,6 +66,7 @@ func (a *Server) reportOn(
 		return nil, err
 	}
 	a.completeIfIdle(ctx, states)
+	states = a.judgeParts(ctx, states, until)
 	report := stopreport.Report{Epochs: a.explainWaits(ctx, states...), OfCarrier: named != nil}
 	var beyond beyondStop
 	report.Shared, report.Whole = a.findShared(ctx, states, &beyond)
@@ -286,6 +284,9 @@ func holderOf(carrier ident.Carrier, root ident.Root, state *apiv1.Revocation) *
 	}
 	if state.GetStop() != nil {
 		holder.Stop = state.Root
+	}
+	if state.GetDrained() {
+		holder.State = revocation.Drained // The carrier's other holders speak for themselves.
 	}
 	for _, wait := range state.GetWaitingOn() {
 		if wait.Step == "fence" || wait.Step == "permit" && wait.Carrier == carrier.String() {

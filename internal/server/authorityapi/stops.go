@@ -49,27 +49,28 @@ func (a *Server) RevokeCarrier(ctx context.Context, r *apiv1.RevokeCarrierReques
 		until = time.Now()
 	}
 	// The birth root comes first, since after its stop the carrier can get no new root.
-	home, err := a.stopUnder(carrier.Birth, request, until)
+	// These calls take no caller's context, since a stop must not end halfway because its caller hung up.
+	home, err := a.stopUnder(context.Background(), carrier.Birth, request, until)
 	if err != nil {
 		return nil, err
 	}
-	states, err := a.stopElsewhere(home, request, until)
-	if err != nil || r.DryRun {
-		return &apiv1.RevokeResponse{Revocations: states}, err
+	states, err := a.stopElsewhere(context.Background(), home, request, until)
+	if err != nil {
+		return nil, err
 	}
-	_ = eachChunk(a.config.Caller.Map(), rootsOf(states), ident.Root.Slot, rootsPerChunk,
-		func(c chunk[ident.Root]) error {
-			a.follow(ctx, c, states, until, nil)
-			return nil
-		})
+	if r.DryRun {
+		return &apiv1.RevokeResponse{Revocations: a.judgeStop(ctx, carrier, wholeOf(home, states), until)}, nil
+	}
+	a.followAll(ctx, states, until)
+	a.completeIfIdle(ctx, states)
+	whole := wholeOf(home, states)
+	states = a.judgeStop(ctx, carrier, whole, until)
 	if err := a.checkKeyAfter(ctx); err != nil {
 		return nil, err
 	}
-	a.completeIfIdle(ctx, states)
 	waitCapped := time.Duration(r.GetWaitMs())*time.Millisecond > maxWait
 	reply, err := concludeRevoke(a.explainWaits(ctx, states...), waitCapped)
-	lacksARoot := len(states) <= len(home.OtherRoots)
-	if err == nil && (home.Abandoned || lacksARoot) {
+	if err == nil && whole.MayLand {
 		forced := reason.Forced.Errorf("carrier %s is fenced, but its stop is not acknowledged: "+
 			"a restore ended a root that held it, so one of its calls may still land", carrier)
 		forced.Revocations = reply.Revocations
@@ -88,7 +89,7 @@ func (a *Server) rootsWithinReach(ctx context.Context, request *pb.StopCarrier) 
 		return nil, err
 	}
 	look := &pb.StopCarrier{Carrier: request.Carrier, Order: request.Order, DryRun: true}
-	home, err := a.stopUnder(birth, look, time.Now())
+	home, err := a.stopUnder(ctx, birth, look, time.Now())
 	if err != nil {
 		return nil, err
 	}
@@ -110,11 +111,11 @@ func narrowed(allowed [][]byte, wanted []ident.Root) [][]byte {
 // stopElsewhere returns the birth root's state, and then that of the stop under each other root.
 // It leaves out a root that a restore has lost, since nothing else makes a root forget a carrier that it has held.
 func (a *Server) stopElsewhere(
-	home *pb.StopState, request *pb.StopCarrier, until time.Time,
+	ctx context.Context, home *pb.StopState, request *pb.StopCarrier, until time.Time,
 ) ([]*apiv1.Revocation, error) {
 	states, partial := make([]*apiv1.Revocation, len(home.OtherRoots)), make([]bool, len(home.OtherRoots))
 	err := relay.LeastSettled(relay.Concurrently(len(states), func(i int) error {
-		other, err := a.stopUnder(ident.Root(home.OtherRoots[i]), request, until)
+		other, err := a.stopUnder(ctx, ident.Root(home.OtherRoots[i]), request, until)
 		states[i], partial[i] = other.GetRevocation(), other.GetPartial()
 		if errors.Is(err, reason.NotFound) {
 			return nil
@@ -136,13 +137,14 @@ func (a *Server) stopElsewhere(
 	return slices.Insert(states, 0, home.Revocation), err
 }
 
-// stopUnder takes no caller's context, since a stop must not end halfway because its caller hung up.
-func (a *Server) stopUnder(root ident.Root, request *pb.StopCarrier, until time.Time) (*pb.StopState, error) {
+func (a *Server) stopUnder(
+	ctx context.Context, root ident.Root, request *pb.StopCarrier, until time.Time,
+) (*pb.StopState, error) {
 	wait := nextWait(until)
 	request = proto.CloneOf(request)
 	request.Root, request.WaitMs = []byte(root), uint32(wait.Milliseconds())
 	call := &relay.Call{To: a.shardOf(root.Name()), Writes: !request.DryRun, Urgent: true, Holds: wait}
-	return relay.Ask(context.Background(), a.config.Caller, request, call)
+	return relay.Ask(ctx, a.config.Caller, request, call)
 }
 
 // FinishCarrier implements apiv1.AuthorityServer.

@@ -62,6 +62,13 @@ type data struct {
 	WaitingOn     []wait   `json:"waitingOn,omitempty"`
 	// Stop is set if Root is the id of a stop.
 	Stop *certificate.Stop `json:"stop,omitempty"`
+	// Parts is set for a whole stop.
+	Parts []epoch `json:"parts,omitempty"`
+}
+
+type epoch struct {
+	Root  string `json:"root"`
+	Epoch uint32 `json:"epoch"`
 }
 
 type wait struct {
@@ -84,7 +91,10 @@ func render(cluster string, encoded []byte) (id string, body []byte, err error) 
 		Carriers: r.Carriers, Rebound: r.Rebound, Indeterminate: r.Indeterminate, Observed: r.Observed,
 	}
 	if s := r.Stop; s != nil {
-		d.Stop = &certificate.Stop{Root: s.Root, Epoch: s.Epoch, Carrier: s.Carrier}
+		d.Stop = &certificate.Stop{Root: s.Root, Epoch: s.Epoch, Carrier: s.Carrier, Part: s.Part}
+	}
+	for _, part := range event.Parts {
+		d.Parts = append(d.Parts, epoch{part.Root, part.Epoch})
 	}
 	for _, w := range r.WaitingOn {
 		d.WaitingOn = append(d.WaitingOn, wait{w.Step, w.Service, w.Carrier, w.AttemptId})

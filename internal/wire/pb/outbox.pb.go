@@ -268,7 +268,9 @@ type Event struct {
 	TimeMs     int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Revocation *commonv1.Revocation   `protobuf:"bytes,3,opt,name=revocation,proto3" json:"revocation,omitempty"`
 	// Of the certificate.
-	Revision      uint32 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint32 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Of a whole stop: the stop or the revoke that stands for it under each root. Since version 8.
+	Parts         []*commonv1.RootEpoch `protobuf:"bytes,870,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +333,13 @@ func (x *Event) GetRevision() uint32 {
 	return 0
 }
 
+func (x *Event) GetParts() []*commonv1.RootEpoch {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 type OutboxCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Command:
@@ -338,6 +347,7 @@ type OutboxCommand struct {
 	//	*OutboxCommand_Subscribe
 	//	*OutboxCommand_Sent
 	//	*OutboxCommand_Stuck
+	//	*OutboxCommand_WholeStop
 	Command       isOutboxCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -407,6 +417,15 @@ func (x *OutboxCommand) GetStuck() *Stuck {
 	return nil
 }
 
+func (x *OutboxCommand) GetWholeStop() *WholeStop {
+	if x != nil {
+		if x, ok := x.Command.(*OutboxCommand_WholeStop); ok {
+			return x.WholeStop
+		}
+	}
+	return nil
+}
+
 type isOutboxCommand_Command interface {
 	isOutboxCommand_Command()
 }
@@ -423,11 +442,71 @@ type OutboxCommand_Stuck struct {
 	Stuck *Stuck `protobuf:"bytes,3,opt,name=stuck,proto3,oneof"`
 }
 
+type OutboxCommand_WholeStop struct {
+	WholeStop *WholeStop `protobuf:"bytes,870,opt,name=whole_stop,json=wholeStop,proto3,oneof"`
+}
+
 func (*OutboxCommand_Subscribe) isOutboxCommand_Command() {}
 
 func (*OutboxCommand_Sent) isOutboxCommand_Command() {}
 
 func (*OutboxCommand_Stuck) isOutboxCommand_Command() {}
+
+func (*OutboxCommand_WholeStop) isOutboxCommand_Command() {}
+
+// The stop of a carrier whose home is this shard has ended under all its roots. Since version 8.
+type WholeStop struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Carrier []byte                 `protobuf:"bytes,1,opt,name=carrier,proto3" json:"carrier,omitempty"`
+	// It has none if every root's answer was an earlier cut.
+	Event         *Event `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WholeStop) Reset() {
+	*x = WholeStop{}
+	mi := &file_rootfence_internal_v1_outbox_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WholeStop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WholeStop) ProtoMessage() {}
+
+func (x *WholeStop) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_outbox_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WholeStop.ProtoReflect.Descriptor instead.
+func (*WholeStop) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_outbox_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WholeStop) GetCarrier() []byte {
+	if x != nil {
+		return x.Carrier
+	}
+	return nil
+}
+
+func (x *WholeStop) GetEvent() *Event {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
 
 // Revokes that have waited long for their acknowledgements.
 type Stuck struct {
@@ -439,7 +518,7 @@ type Stuck struct {
 
 func (x *Stuck) Reset() {
 	*x = Stuck{}
-	mi := &file_rootfence_internal_v1_outbox_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_outbox_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +530,7 @@ func (x *Stuck) String() string {
 func (*Stuck) ProtoMessage() {}
 
 func (x *Stuck) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_outbox_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_outbox_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +543,7 @@ func (x *Stuck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stuck.ProtoReflect.Descriptor instead.
 func (*Stuck) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_outbox_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_outbox_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Stuck) GetRevocations() []*commonv1.Revocation {
@@ -485,7 +564,7 @@ type Outbox struct {
 
 func (x *Outbox) Reset() {
 	*x = Outbox{}
-	mi := &file_rootfence_internal_v1_outbox_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_outbox_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +576,7 @@ func (x *Outbox) String() string {
 func (*Outbox) ProtoMessage() {}
 
 func (x *Outbox) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_outbox_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_outbox_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +589,7 @@ func (x *Outbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outbox.ProtoReflect.Descriptor instead.
 func (*Outbox) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_outbox_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_outbox_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outbox) GetRevision() uint64 {
@@ -540,7 +619,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_rootfence_internal_v1_outbox_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_outbox_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +631,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_outbox_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_outbox_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +644,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_outbox_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_outbox_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Subscription) GetWebhook() uint64 {
@@ -607,7 +686,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_rootfence_internal_v1_outbox_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_outbox_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +698,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_outbox_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_outbox_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +711,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_outbox_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_outbox_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Span) GetFirst() uint64 {
@@ -670,19 +749,25 @@ const file_rootfence_internal_v1_outbox_proto_rawDesc = "" +
 	"\awebhook\x18\x01 \x01(\x04R\awebhook\x12\x18\n" +
 	"\aretries\x18\x02 \x01(\bR\aretries\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x04R\x04next\x12\x16\n" +
-	"\x06failed\x18\x04 \x03(\x04R\x06failed\"\x8a\x01\n" +
+	"\x06failed\x18\x04 \x03(\x04R\x06failed\"\xba\x01\n" +
 	"\x05Event\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x128\n" +
 	"\n" +
 	"revocation\x18\x03 \x01(\v2\x18.rootfence.v1.RevocationR\n" +
 	"revocation\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\rR\brevision\"\xcb\x01\n" +
+	"\brevision\x18\x04 \x01(\rR\brevision\x12.\n" +
+	"\x05parts\x18\xe6\x06 \x03(\v2\x17.rootfence.v1.RootEpochR\x05parts\"\x8f\x02\n" +
 	"\rOutboxCommand\x12@\n" +
 	"\tsubscribe\x18\x01 \x01(\v2 .rootfence.internal.v1.SubscribeH\x00R\tsubscribe\x127\n" +
 	"\x04sent\x18\x02 \x01(\v2!.rootfence.internal.v1.EventsSentH\x00R\x04sent\x124\n" +
-	"\x05stuck\x18\x03 \x01(\v2\x1c.rootfence.internal.v1.StuckH\x00R\x05stuckB\t\n" +
-	"\acommand\"C\n" +
+	"\x05stuck\x18\x03 \x01(\v2\x1c.rootfence.internal.v1.StuckH\x00R\x05stuck\x12B\n" +
+	"\n" +
+	"whole_stop\x18\xe6\x06 \x01(\v2 .rootfence.internal.v1.WholeStopH\x00R\twholeStopB\t\n" +
+	"\acommand\"Y\n" +
+	"\tWholeStop\x12\x18\n" +
+	"\acarrier\x18\x01 \x01(\fR\acarrier\x122\n" +
+	"\x05event\x18\x02 \x01(\v2\x1c.rootfence.internal.v1.EventR\x05event\"C\n" +
 	"\x05Stuck\x12:\n" +
 	"\vrevocations\x18\x01 \x03(\v2\x18.rootfence.v1.RevocationR\vrevocations\"o\n" +
 	"\x06Outbox\x12\x1a\n" +
@@ -709,7 +794,7 @@ func file_rootfence_internal_v1_outbox_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_outbox_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_outbox_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_rootfence_internal_v1_outbox_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_rootfence_internal_v1_outbox_proto_goTypes = []any{
 	(*Subscribe)(nil),           // 0: rootfence.internal.v1.Subscribe
 	(*ReadEvents)(nil),          // 1: rootfence.internal.v1.ReadEvents
@@ -717,26 +802,31 @@ var file_rootfence_internal_v1_outbox_proto_goTypes = []any{
 	(*EventsSent)(nil),          // 3: rootfence.internal.v1.EventsSent
 	(*Event)(nil),               // 4: rootfence.internal.v1.Event
 	(*OutboxCommand)(nil),       // 5: rootfence.internal.v1.OutboxCommand
-	(*Stuck)(nil),               // 6: rootfence.internal.v1.Stuck
-	(*Outbox)(nil),              // 7: rootfence.internal.v1.Outbox
-	(*Subscription)(nil),        // 8: rootfence.internal.v1.Subscription
-	(*Span)(nil),                // 9: rootfence.internal.v1.Span
-	(*commonv1.Revocation)(nil), // 10: rootfence.v1.Revocation
+	(*WholeStop)(nil),           // 6: rootfence.internal.v1.WholeStop
+	(*Stuck)(nil),               // 7: rootfence.internal.v1.Stuck
+	(*Outbox)(nil),              // 8: rootfence.internal.v1.Outbox
+	(*Subscription)(nil),        // 9: rootfence.internal.v1.Subscription
+	(*Span)(nil),                // 10: rootfence.internal.v1.Span
+	(*commonv1.Revocation)(nil), // 11: rootfence.v1.Revocation
+	(*commonv1.RootEpoch)(nil),  // 12: rootfence.v1.RootEpoch
 }
 var file_rootfence_internal_v1_outbox_proto_depIdxs = []int32{
-	10, // 0: rootfence.internal.v1.Event.revocation:type_name -> rootfence.v1.Revocation
-	0,  // 1: rootfence.internal.v1.OutboxCommand.subscribe:type_name -> rootfence.internal.v1.Subscribe
-	3,  // 2: rootfence.internal.v1.OutboxCommand.sent:type_name -> rootfence.internal.v1.EventsSent
-	6,  // 3: rootfence.internal.v1.OutboxCommand.stuck:type_name -> rootfence.internal.v1.Stuck
-	10, // 4: rootfence.internal.v1.Stuck.revocations:type_name -> rootfence.v1.Revocation
-	8,  // 5: rootfence.internal.v1.Outbox.subscriptions:type_name -> rootfence.internal.v1.Subscription
-	9,  // 6: rootfence.internal.v1.Subscription.fresh:type_name -> rootfence.internal.v1.Span
-	9,  // 7: rootfence.internal.v1.Subscription.retries:type_name -> rootfence.internal.v1.Span
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 0: rootfence.internal.v1.Event.revocation:type_name -> rootfence.v1.Revocation
+	12, // 1: rootfence.internal.v1.Event.parts:type_name -> rootfence.v1.RootEpoch
+	0,  // 2: rootfence.internal.v1.OutboxCommand.subscribe:type_name -> rootfence.internal.v1.Subscribe
+	3,  // 3: rootfence.internal.v1.OutboxCommand.sent:type_name -> rootfence.internal.v1.EventsSent
+	7,  // 4: rootfence.internal.v1.OutboxCommand.stuck:type_name -> rootfence.internal.v1.Stuck
+	6,  // 5: rootfence.internal.v1.OutboxCommand.whole_stop:type_name -> rootfence.internal.v1.WholeStop
+	4,  // 6: rootfence.internal.v1.WholeStop.event:type_name -> rootfence.internal.v1.Event
+	11, // 7: rootfence.internal.v1.Stuck.revocations:type_name -> rootfence.v1.Revocation
+	9,  // 8: rootfence.internal.v1.Outbox.subscriptions:type_name -> rootfence.internal.v1.Subscription
+	10, // 9: rootfence.internal.v1.Subscription.fresh:type_name -> rootfence.internal.v1.Span
+	10, // 10: rootfence.internal.v1.Subscription.retries:type_name -> rootfence.internal.v1.Span
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_outbox_proto_init() }
@@ -748,6 +838,7 @@ func file_rootfence_internal_v1_outbox_proto_init() {
 		(*OutboxCommand_Subscribe)(nil),
 		(*OutboxCommand_Sent)(nil),
 		(*OutboxCommand_Stuck)(nil),
+		(*OutboxCommand_WholeStop)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -755,7 +846,7 @@ func file_rootfence_internal_v1_outbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_outbox_proto_rawDesc), len(file_rootfence_internal_v1_outbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -322,7 +322,9 @@ type StopRecord struct {
 	// Under the birth root of the named carrier: its other roots, for a restore. Since version 7.
 	Others *OtherRoots `protobuf:"bytes,5,opt,name=others,proto3" json:"others,omitempty"`
 	// It may lack descendants that the root could not trace. Since version 7.
-	Partial       bool `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`
+	// The named carrier has had another root, so this stop is only a part of the whole. Since version 8.
+	Part          bool `protobuf:"varint,870,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +397,13 @@ func (x *StopRecord) GetOthers() *OtherRoots {
 func (x *StopRecord) GetPartial() bool {
 	if x != nil {
 		return x.Partial
+	}
+	return false
+}
+
+func (x *StopRecord) GetPart() bool {
+	if x != nil {
+		return x.Part
 	}
 	return false
 }
@@ -889,7 +898,7 @@ const file_rootfence_internal_v1_stops_proto_rawDesc = "" +
 	"\x05reach\x18\x04 \x01(\x04R\x05reach\"C\n" +
 	"\bSealLink\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12'\n" +
-	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"\xbf\x01\n" +
+	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"\xd4\x01\n" +
 	"\n" +
 	"StopRecord\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
@@ -897,7 +906,8 @@ const file_rootfence_internal_v1_stops_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
 	"\bordinals\x18\x04 \x03(\rR\bordinals\x129\n" +
 	"\x06others\x18\x05 \x01(\v2!.rootfence.internal.v1.OtherRootsR\x06others\x12\x18\n" +
-	"\apartial\x18\x06 \x01(\bR\apartial\";\n" +
+	"\apartial\x18\x06 \x01(\bR\apartial\x12\x13\n" +
+	"\x04part\x18\xe6\x06 \x01(\bR\x04part\";\n" +
 	"\aDescent\x12\x18\n" +
 	"\acarrier\x18\x01 \x01(\fR\acarrier\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\"\xc1\x01\n" +

@@ -114,6 +114,9 @@ func Remainder(r *apiv1.Revocation) string {
 }
 
 func stage(r *apiv1.Revocation) string {
+	if r.GetState() == Drained {
+		return partStage(r)
+	}
 	if r.GetUnconfirmed() {
 		return "cut, and its shard's new leader cannot confirm yet whether it was acknowledged"
 	}

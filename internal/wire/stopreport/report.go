@@ -205,6 +205,8 @@ func (report Report) forced() (lines []string) {
 		why := "an operator abandoned a permit, which may still land"
 		if r.Incomplete {
 			why = "its cluster was lost, so its last effects are unknown"
+		} else if r.Drained {
+			why = "a call may still land under another root of its carrier"
 		}
 		if r.Forced || holdOf(r) == revocation.HoldForced {
 			lines = append(lines, revocation.Name(r)+" is forced: "+why)

@@ -23,6 +23,7 @@ func (report Report) NextSteps(cluster string) []*apiv1.NextStep {
 	repair := &apiv1.NextStep{Purpose: "To see which nodes must come back"}
 	follow := &apiv1.NextStep{Purpose: "To see how far it has come"}
 	others := &apiv1.NextStep{Purpose: "To see the other revokes, under which a shared carrier may have a call open"}
+	whole := &apiv1.NextStep{Purpose: "To see every part of the stop"}
 	look := &apiv1.NextStep{Purpose: "To see the calls that may still land"}
 	jobs := &apiv1.NextStep{
 		Purpose: "If a proxy's API answers 202 for a job, have later calls followed to their end " +
@@ -50,6 +51,10 @@ func (report Report) NextSteps(cluster string) []*apiv1.NextStep {
 			add(follow, fmt.Sprint("revocation --epoch ", r.Epoch), r.Root)
 		}
 		for _, wait := range r.WaitingOn {
+			if wait.Step == revocation.OtherParts {
+				add(whole, "revoke --dry-run "+ShellQuote("--carrier="+wait.Carrier), "")
+				continue
+			}
 			if wait.Step == "release" {
 				add(others, "root list --state cut,fenced", "")
 			}
@@ -82,7 +87,7 @@ func (report Report) NextSteps(cluster string) []*apiv1.NextStep {
 			add(evidence, fmt.Sprint("certificate --epoch ", r.Epoch), r.Root)
 		}
 	}
-	steps := []*apiv1.NextStep{jobs, repair, follow, others, look, declare, settle, abandon, holders, evidence}
+	steps := []*apiv1.NextStep{jobs, repair, follow, whole, others, look, declare, settle, abandon, holders, evidence}
 	return slices.DeleteFunc(steps, func(step *apiv1.NextStep) bool { return len(step.Commands) == 0 })
 }
 

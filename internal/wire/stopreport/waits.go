@@ -23,6 +23,9 @@ func WaitText(w *apiv1.Wait) string {
 	if w.Step == "descendants" {
 		return "the stop of the untraced descendants of " + certificate.Printable(w.Carrier)
 	}
+	if w.Step == revocation.OtherParts {
+		return "the stop of " + certificate.Printable(w.Carrier) + " under its other roots"
+	}
 	text := certificate.Wait{Step: w.Step, Service: w.Service, Carrier: w.Carrier, AttemptID: w.AttemptId}.String()
 	var facts []string
 	add := func(known bool, fact string) {

@@ -1,6 +1,6 @@
 # A carrier's stop under one root is acknowledged while a descendant's call is open under another
 
-Status: open.
+Status: fixed.
 
 **Found by** a reading of what is left of [the partial stop's bug](partial-stop-is-shown-acknowledged.md). An agent was rebound, and its child, born under the new root, held a permit.
 The agent's stop under its birth root was acknowledged, and the child's call then committed. `RevokeCarrier` rightly gave `PENDING`, so this misleads whoever follows one stop's id alone. Release 0.6.0 does the same.
@@ -16,6 +16,6 @@ Only `RevokeCarrier` and an incident put the stops of all the roots together. A 
 | The birth root's leader asks the other roots before it acknowledges | The entry of a provisional certificate also makes a stop final, without that leader's word. A stop under a third root has the same gap, and does not know the carrier's other roots |
 | The API shows the stop as pending | Its signed certificate and its webhook would still say that it has ended |
 
-A sound fix records at the carrier's home that each root's whole stop has drained, and makes each stop wait for that. It needs a new stored field and a change of the protocol.
+**Fix.** From version 8 each root marks its stop as a part, in its state, its certificate and its event. [The design](../../parts-of-a-stop.md) needs no wait between shards.
 
 **Test.** [The case](../../../test/cases/authority/birth-roots-stop-passes-open-call.py).

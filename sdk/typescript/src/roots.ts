@@ -38,7 +38,7 @@ export interface Survivor {
 
 /** One thing that a revoke waits for. */
 export interface Wait {
-  /** "fence", "permit", "release", "archive" or "descendants". */
+  /** "fence", "permit", "release", "archive", "descendants" or "parts". */
   step: string;
   service: string;
   carrier: string;
@@ -47,7 +47,7 @@ export interface Wait {
 
 /** How far the revoke of one epoch has come. Carriers can survive one that is acknowledged. */
 export interface Revocation extends RootEpoch {
-  /** "live", "cut", "fenced", "acknowledged" or "forced". */
+  /** "live", "cut", "fenced", "acknowledged" or "forced", or "drained" while a part of a stop waits for the others. */
   state: string;
   acknowledged: boolean;
   carriers: number;

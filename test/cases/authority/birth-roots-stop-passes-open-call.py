@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An agent is rebound, and its child, born under the new root, has a call open. The agent is stopped. No stop of it
 should be acknowledged before that call has ended. --control has the agent itself hold the call."""
 

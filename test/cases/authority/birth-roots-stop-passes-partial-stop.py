@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """As partial-stop-is-shown-acknowledged.py, but the planner's birth root is live, and so has a stop of its own.
 It needs $ROOTFENCE_0_6."""
 

@@ -285,7 +285,8 @@ func (h *History) Status(root *Root) func(*apiv1.Revocation) { return h.statusSi
 
 func (h *History) statusSince(root *Root, sent time.Duration) func(*apiv1.Revocation) {
 	return func(status *apiv1.Revocation) {
-		cut, ended := status.State != "live", status.Acknowledged || status.Forced
+		cut, ended := status.State != "live", status.Acknowledged || status.Drained || status.Forced
+		root.checkPart(status.Acknowledged, status.Drained)
 		switch {
 		case cut && root.Live():
 			Violate(P5, "%s is %s, and nobody revoked it", root, status.State)

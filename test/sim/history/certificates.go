@@ -40,6 +40,7 @@ func (h *History) Certificate(root *Root) func(envelope string) *certificate.Cer
 		case c.Final:
 			root.envelope, root.final = envelope, c
 		}
+		root.checkPart(c.Verdict == certificate.VerdictQuiescent, c.Stop.IsPart())
 		for _, entry := range c.Carriers {
 			h.find(root, entry, c.Final, sent)
 		}

@@ -133,6 +133,25 @@ func (h *History) HeardOf(status *apiv1.Revocation) *Root {
 	return h.roots[id]
 }
 
+// checkPart judges one root's word on a cut, which claims either that nothing more can land, or to be only a part.
+// One root cannot speak for a carrier that has had another.
+func (r *Root) checkPart(claimsWhole, claimsPart bool) {
+	var mayHaveHadOthers, hasHadOthers bool
+	if r.named != nil {
+		for _, b := range r.named.bonds {
+			if b.root != r.under {
+				mayHaveHadOthers, hasHadOthers = true, hasHadOthers || b.confirmed.seen
+			}
+		}
+	}
+	if claimsWhole && hasHadOthers {
+		Violate(P5, "%s passes for the whole stop of %s, which has had other roots than %s", r, r.named, r.under)
+	}
+	if claimsPart && !mayHaveHadOthers {
+		Violate(P5, "%s is called a part of a stop, and its carrier has had no other root", r)
+	}
+}
+
 // Finish records a request to finish a carrier. Call its answer once every root has recorded that.
 func (h *History) Finish(c *Carrier) func() {
 	c.finishAsked.mark(h.now())

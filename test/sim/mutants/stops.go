@@ -22,6 +22,10 @@ var stopMutants = []mutant{
 		{"internal/core/shardarchive/records.go", "= stopsOfAdopted(record),", "= nil,"},
 	}},
 	{"seal-answers-a-stop", []edit{{shard + "stop.go", "!stop.Seal && !stop.Partial", "!stop.Partial"}}},
+	{"part-passes-for-the-whole", []edit{{shard + "stop.go", "of.Part = m.isInParts(root, carrier)", ""}}},
+	{"birth-roots-part-passes-for-the-whole", []edit{
+		{shard + "parts.go", " || len(m.otherRoots(root, carrier)) > 0", ""},
+	}},
 	{"stop-releases-nobody", []edit{
 		{shard + "stop.go", "GetGrants() > 0 {", "GetGrants() > 99 {"},
 	}},

@@ -28,6 +28,7 @@ type claims struct {
 	Of struct {
 		Root    string `json:"root"`
 		Carrier string `json:"carrier"`
+		Part    bool   `json:"part"`
 	} `json:"stop"`
 }
 

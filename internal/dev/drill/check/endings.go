@@ -115,6 +115,7 @@ func (j *judge) judgeStop(root record.RootID, s *openStop, tallies map[string]ta
 			"%s, for %s, is of %+v", s.ID, j.Address(s.Carrier), s.Of)
 		return
 	}
+	j.judgeWholeStop(root, s, named)
 	if s.export != nil && s.mismatch == nil {
 		s.mismatch = s.export.Finish()
 	}
@@ -137,6 +138,25 @@ func (j *judge) judgeStop(root record.RootID, s *openStop, tallies map[string]ta
 			j.breach(record.CertificateComplete, "a stop's certificate leaves out a descendant",
 				"%s lacks %s", s.ID, j.Address(id))
 		}
+	}
+}
+
+// judgeWholeStop requires that a certificate says so if, and only if, its carrier has had another root.
+func (j *judge) judgeWholeStop(root record.RootID, s *openStop, named *record.Stop) {
+	var isPart, mayBePart bool
+	for _, rebind := range j.rebinds[named.Carrier] {
+		isPart = isPart || rebind.To != root && rebind.Answer == record.Confirmed
+		mayBePart = mayBePart || isPart || rebind.To != root && rebind.Answer == record.Uncertain
+	}
+	verdict := "quiescent"
+	if slices.ContainsFunc(s.Carriers, func(e entry) bool { return e.Bucket == indeterminate }) {
+		verdict = indeterminate
+	} else if s.Of.Part {
+		verdict = "part"
+	}
+	if isPart && !s.Of.Part || s.Of.Part && !mayBePart || s.Verdict != verdict {
+		j.breach(record.BucketsTrue, "a stop's certificate has the wrong verdict, or is wrong about being a part",
+			"%s is %q, and of %+v", s.ID, s.Verdict, s.Of)
 	}
 }
 

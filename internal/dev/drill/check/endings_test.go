@@ -74,6 +74,14 @@ func TestStopsFinishesAndStampedKeys(t *testing.T) {
 		{"another carrier's stop", "another carrier's", func(s *scene) {
 			s.stopBusy(func(p *predicate) { p.Stop["carrier"] = s.Address(s.idle) })
 		}},
+		{"a part that passes for the whole", "being a part", func(s *scene) {
+			_, rebind := s.Rebinds.Add()
+			rebind.Carrier, rebind.To, rebind.Answer = s.busy, s.old+1, record.Confirmed
+			s.stopBusy(asItIs)
+		}},
+		{"a whole stop that is called a part", "wrong verdict", func(s *scene) {
+			s.stopBusy(func(p *predicate) { p.Verdict = "part" })
+		}},
 		{"a stop with a wrong count", "count differs", func(s *scene) {
 			s.stopBusy(func(p *predicate) { p.Carriers[0].Accepted++ })
 		}},

@@ -14,6 +14,7 @@ const FIRST_ROWS = 5;
 const VERDICTS = {
   quiescent: ["Quiescent.", "Nothing can act under this epoch again, and every effect is accounted for."],
   "not-fully-fenced": ["Not fully fenced.", "Nothing can act with this epoch's tokens again."],
+  part: ["Only a part.", "It covers one root of a carrier that has had several. Its incident's bundle has the whole."],
   pending: ["Provisional.", "The revoke has not finished. Later versions change only the indeterminate carriers."],
   indeterminate: ["Indeterminate.", "The certificate is final, and it is not known whether some effects happened."],
 };

@@ -5,7 +5,7 @@
  * @typedef {RootEpoch & {services: string[], carrier: string, name: string, state: string, effects: number,
  *   refusals: number, reasons: Record<string, number>, effectRates: number[], refusalRates: number[]}} Traffic
  * @typedef {{services: Traffic[], roots: Traffic[], carriers: Traffic[], unreachable: string[]}} Top
- * @typedef {"live" | "cut" | "fenced" | "acknowledged" | "forced"} State
+ * @typedef {"live" | "cut" | "fenced" | "drained" | "acknowledged" | "forced"} State
  * @typedef {{step: string, service: string, group: string, carrier: string, attemptId: string,
  *   operation: string, holderState: string, wouldEnd: string}} Wait
  * @typedef {{carrier: string, name: string, bucket: string, why: string, reboundTo: string,
@@ -14,7 +14,7 @@
  *   revokedBy: string, reason: string, revokedAt: string, rebound: number, indeterminate: number,
  *   survivors: Survivor[], shared: number, fencedServices: string[], openPermits: number,
  *   unconfirmed: boolean, observed: string[], incomplete: boolean, suspension?: Suspension | null,
- *   stop?: (RootEpoch & {carrier: string, name: string}) | null}} Revocation
+ *   drained: boolean, stop?: (RootEpoch & {carrier: string, name: string, part: boolean}) | null}} Revocation
  * @typedef {{number: number, suspendedBy: string, reason: string, suspendedAt: string, state: string,
  *   others: Suspension[]}} Suspension
  * @typedef {{service: string, suspendedBy: string, reason: string, suspendedAt: string, state: string,
@@ -26,7 +26,7 @@
  * @typedef {{id: string, name: string, listedBy: RootEpoch[], holders: Holder[], keeper?: Holder | null,
  *   abandoned: boolean}} SharedCarrier
  * @typedef {{revocations: Revocation[], shared: SharedCarrier[], partial: boolean, findings: string[],
- *   next: {purpose: string, commands: string[]}[]}} StopReport
+ *   spawnedUnder: RootEpoch[], next: {purpose: string, commands: string[]}[]}} StopReport
  * @typedef {{labels: Record<string, string>, blockedBy: string, reason: string, blockedAt: string,
  *   revision: string}} Block
  * @typedef {RootEpoch & {services: string[], labels: Record<string, string>, issuer: string, createdAt: string,
@@ -52,7 +52,8 @@
  * @typedef {{id: string, name: string, parent: string, kind: string, shared?: boolean, amended?: boolean,
  *   stop?: string, finished?: boolean, ended?: string, stopState?: State,
  *   bucket?: Bucket, why?: string, accepted?: number, reboundTo?: string, reboundToEpoch?: number}} Carrier
- * @typedef {RootEpoch & {final: boolean, verdict: "quiescent" | "not-fully-fenced" | "pending" | "indeterminate",
+ * @typedef {RootEpoch & {final: boolean,
+ *   verdict: "quiescent" | "part" | "not-fully-fenced" | "pending" | "indeterminate",
  *   carriers: Carrier[], observed?: string[],
  *   incomplete?: object, stop?: object,
  *   counts: {effects: number, sealed?: number},

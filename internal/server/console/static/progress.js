@@ -5,8 +5,10 @@
 import { el } from "./dom.js";
 import { number } from "./format.js";
 import {
+  beyondNotice,
   countCuts,
   observedNotice,
+  partsNotice,
   pendingNotice,
   stateBadges,
   survivorsView,
@@ -22,9 +24,13 @@ const STEPS = [
   {
     name: "Cut",
     meaning: "The authority is withdrawn for good.",
-    reachedIn: ["cut", "fenced", "acknowledged", "forced"],
+    reachedIn: ["cut", "fenced", "drained", "acknowledged", "forced"],
   },
-  { name: "Fenced", meaning: "Every service refuses new effects.", reachedIn: ["fenced", "acknowledged", "forced"] },
+  {
+    name: "Fenced",
+    meaning: "Every service refuses new effects.",
+    reachedIn: ["fenced", "drained", "acknowledged", "forced"],
+  },
   { name: "Acknowledged", meaning: "No effect is under way on this authority.", reachedIn: ["acknowledged"] },
 ];
 
@@ -45,6 +51,7 @@ function progress(revocations, report, survivors) {
   const releases = revocations.flatMap((r) => r.waitingOn).filter(({ step }) => step === "release");
   return card(
     "Revoke",
+    beyondNotice(report),
     el(
       "ol",
       "steps",
@@ -53,11 +60,12 @@ function progress(revocations, report, survivors) {
     survivors,
     observedNotice([...new Set(revocations.flatMap((r) => r.observed))].sort()),
     pendingNotice(
-      revocations.filter((r) => r.state !== "live" && !isFinal(r) && !r.unconfirmed),
+      revocations.filter((r) => r.state !== "live" && !isFinal(r) && !r.unconfirmed && !r.drained),
       report,
     ),
+    partsNotice(revocations.filter(({ state }) => state === "drained")),
     unconfirmedNotice(
-      revocations.filter((r) => r.unconfirmed),
+      revocations.filter((r) => r.unconfirmed && !r.drained),
       report,
     ),
     forced.length > 0 &&
@@ -66,7 +74,9 @@ function progress(revocations, report, survivors) {
         `${countCuts(forced)} forced, and never to be acknowledged.`,
         revocations.some(({ incomplete }) => incomplete)
           ? "The cluster was lost and restored, so the last effects are unknown."
-          : "An operator abandoned a permit, and its effect may still land.",
+          : forced.every(({ drained }) => drained)
+            ? "A call may still land under another root of the carrier."
+            : "An operator abandoned a permit, and its effect may still land.",
       ),
     releases.length > 0 && notice("waiting", "Waiting for shared carriers to be released:", someWaits(releases)),
     services.length > 0 &&

@@ -11,13 +11,13 @@ const MAX_SHARING = 5000;
 const MAX_STOPPING = 200;
 
 /** @type {StopReport} */
-const NOTHING = { revocations: [], shared: [], partial: false, findings: [], next: [] };
+const NOTHING = { revocations: [], shared: [], partial: false, findings: [], spawnedUnder: [], next: [] };
 
 /** The last report's shared carriers, by id. @type {Map<string, SharedCarrier>} */
 let known = new Map();
 
-/** @param {Revocation} r */
-const mayShare = (r) => r.shared + r.rebound + r.indeterminate > 0;
+/** A stopped carrier's descendants may have been born under other roots. @param {Revocation} r */
+const mayGoOn = (r) => r.shared + r.rebound + r.indeterminate > 0 || Boolean(r.stop?.carrier);
 
 /** @param {Revocation} r */
 const isStopping = (r) => r.state === "cut" || r.state === "fenced" || Boolean(r.suspension);
@@ -29,9 +29,10 @@ const isStopping = (r) => r.state === "cut" || r.state === "fenced" || Boolean(r
 export async function stopReport(revocations, signal) {
   const roots = [
     ...revocations.filter(isStopping).slice(0, MAX_STOPPING),
-    ...revocations.filter(mayShare).slice(0, MAX_SHARING),
+    ...revocations.filter(mayGoOn).slice(0, MAX_SHARING),
   ].map(({ root, epoch }) => ({ root, epoch }));
-  return remember(roots.length > 0 ? await call("Authority/GetStopReport", { roots }, signal) : NOTHING);
+  const carrier = (revocations.length === 1 && revocations[0]?.stop?.carrier) || "";
+  return remember(roots.length > 0 ? await call("Authority/GetStopReport", { roots, carrier }, signal) : NOTHING);
 }
 
 /** Makes this the report that the fates of carriers are read from. @param {StopReport} report */
@@ -61,7 +62,8 @@ export const isCutEverywhere = (id) => known.has(id) && !keeperOf(id);
 /** Reports that no root holds the carrier, and that no call of it may still land. @param {string} id */
 export function hasStopped(id) {
   const carrier = known.get(id);
-  return carrier !== undefined && !carrier.abandoned && carrier.holders.every(({ state }) => state === "acknowledged");
+  const hasEnded = (/** @type {{state: string}} */ { state }) => state === "acknowledged" || state === "drained";
+  return carrier !== undefined && !carrier.abandoned && carrier.holders.every(hasEnded);
 }
 
 /** Reports that nothing that it says of shared carriers can change. @param {StopReport} report */

@@ -61,7 +61,7 @@ export async function rootPage(page, signal, query) {
       refill(top, title(root), stopNotice(revocation), newer, el("section", "card", rootFacts(root)));
       refill(steps, !live && progress([revocation], report));
       // What matters most comes first: the revoke until it is acknowledged, and then the certificate.
-      const above = revocation.state === "acknowledged" ? evidence : top;
+      const above = revocation.state === "acknowledged" && !report.partial ? evidence : top;
       if (above.nextSibling !== steps) above.after(steps);
     });
     // An amendment that leaves its carrier indeterminate shows only in the certificate.

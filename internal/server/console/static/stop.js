@@ -31,6 +31,7 @@ export const stopNotice = (revocation) =>
     "It covers ",
     extent(revocation),
     ".",
+    revocation.stop?.part && " The carrier has had other roots, and the state that is shown is that of its whole stop.",
   );
 
 /** Follows the stops of a carrier that had several roots. @type {import("./main.js").Page} */
@@ -58,9 +59,9 @@ export async function stopPage(page, signal, query) {
 /** @param {Revocation[]} cuts */
 const extents = (cuts) => cuts.map((cut) => el("div", {}, extent(cut)));
 
-/** @param {string} carrier @param {RootEpoch[]} cuts */
+/** A root's own page would not look for the carrier's descendants. @param {string} carrier @param {Revocation[]} cuts */
 const pageOf = (carrier, cuts) =>
-  cuts.length === 1
+  cuts.length === 1 && cuts[0]?.stop
     ? address("root", epochParameters(cuts))
     : address("stop", [["carrier", carrier], ...epochParameters(cuts)]);
 

@@ -2,6 +2,7 @@
 
 /** @import {Child} from "./dom.js" */
 /** @import {Revocation, StopReport, Survivor} from "./messages.js" */
+import { el } from "./dom.js";
 import { count, number } from "./format.js";
 import { fate, holderAndFate, nextSteps } from "./report.js";
 import { badge, listing, muted, named, notice, rootLink, row, status } from "./widgets.js";
@@ -50,7 +51,7 @@ export const stateBadges = ({
     openPermits === 0 &&
     badge("waiting", "effects may still land"),
   Boolean(suspension) && shared > 0 && badge("moved", `${number(shared)} shared`),
-  Boolean(stop) && badge("calm", stop?.carrier ? "stop of one carrier" : "seal"),
+  Boolean(stop) && badge("calm", stop?.part ? "part of a stop" : stop?.carrier ? "stop of one carrier" : "seal"),
   openPermits > 0 && badge("waiting", `${count(openPermits, "call")} may still land`),
   rebound > 0 && badge("moved", `${number(rebound)} rebound`),
   indeterminate > 0 && badge("bad", `${number(indeterminate)} indeterminate`),
@@ -115,6 +116,28 @@ export function survivorsView() {
     return [notice(indeterminate > 0 ? "bad" : "moved", title), lines];
   };
 }
+
+/** Keeps a report that could not follow every carrier from passing for one that did. @param {StopReport} report */
+export const beyondNotice = ({ partial, spawnedUnder }) =>
+  partial &&
+  notice(
+    "bad",
+    "More may still act.",
+    "The cluster cannot say where every shared carrier and every descendant is now.",
+    spawnedUnder.length > 0 && " Look for children that were born under these roots, and revoke them by their own ids:",
+    spawnedUnder.slice(0, FIRST_ROWS).map((epoch) => el("div", {}, rootLink(epoch), `, epoch ${epoch.epoch}`)),
+    spawnedUnder.length > FIRST_ROWS && muted(`and ${number(spawnedUnder.length - FIRST_ROWS)} more`),
+  );
+
+/** @param {Revocation[]} drained the parts that wait for the rest of their stops */
+export const partsNotice = (drained) =>
+  drained.length > 0 &&
+  notice(
+    "waiting",
+    "Effects may still land under another root.",
+    "A stop is acknowledged only once it has ended under every root of its carrier. Still waiting for: ",
+    named([...new Set(drained.map(({ stop }) => stop?.carrier))].slice(0, FIRST_ROWS).join(", ")),
+  );
 
 /** @param {Revocation[]} unconfirmed @param {StopReport} report */
 export const unconfirmedNotice = (unconfirmed, report) =>

@@ -12,11 +12,12 @@ import { address, epochParameters } from "./links.js";
  * @typedef {"good" | "calm" | "plain" | "waiting" | "caution" | "moved" | "bad"} Tone
  */
 
-/** @type {Record<State | Bucket | "quiescent" | "not-fully-fenced" | "pending", Tone>} */
+/** @type {Record<State | Bucket | "quiescent" | "part" | "not-fully-fenced" | "pending", Tone>} */
 export const TONES = {
   live: "calm",
   cut: "waiting",
   fenced: "waiting",
+  drained: "waiting",
   acknowledged: "good",
   forced: "bad",
   "accepted-before-cut": "good",
@@ -24,6 +25,7 @@ export const TONES = {
   rebound: "moved",
   indeterminate: "bad",
   quiescent: "good",
+  part: "caution",
   "not-fully-fenced": "caution",
   pending: "waiting",
 };

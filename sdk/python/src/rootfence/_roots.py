@@ -36,7 +36,7 @@ class Wait:
     """One thing that a revoke waits for."""
 
     step: str
-    """One of fence, permit and release."""
+    """One of fence, permit, release, archive, descendants and parts."""
     service: str
     carrier: str
     attempt_id: str
@@ -47,7 +47,7 @@ class Revocation(RootEpoch):
     """How far the revoke of one epoch has come. Carriers can survive one that is acknowledged."""
 
     state: str
-    """One of live, cut, fenced, acknowledged and forced."""
+    """One of live, cut, fenced, acknowledged and forced, or drained while a part of a stop waits for the others."""
     acknowledged: bool
     carriers: int
     rebound: int
