@@ -117,3 +117,18 @@ func TestAMalformedOrForeignSpawnReachesNoLog(t *testing.T) {
 		t.Error("an entry was made")
 	}
 }
+
+// A packed birth without a newest holder has an empty one, where a message has none.
+func TestAParentWhoseNewRootIsCutSpawnsAtHomeInEitherForm(t *testing.T) {
+	for _, version := range bothForms {
+		g := newRig(t)
+		g.version = version
+		home, far := g.root(issuer, "home", 0), g.root(issuer, "far", 1)
+		parent := g.child(itself(home), "parent")
+		g.want(g.rebind(issuer, parent, far), "")
+		g.want(g.cut(far), "")
+		if child := g.child(parent, "child"); child.Birth != home {
+			t.Errorf("at version %d the child is %s", version, child)
+		}
+	}
+}

@@ -253,7 +253,7 @@ func (m *machine) checkFamilyHold(command *pb.Hold) (err error) {
 // missedRebind reports that the parent has a newer root than its steps were given. That rebind could not list them,
 // so they must not take their names yet.
 func missedRebind(newestHolder []byte, parent *pb.Holding) bool {
-	return newestHolder != nil && !bytes.Equal(newestHolder, parent.Holders[len(parent.Holders)-1])
+	return len(newestHolder) > 0 && !bytes.Equal(newestHolder, parent.Holders[len(parent.Holders)-1])
 }
 
 // preferredHolders returns the roots to try for a carrier's new children before its birth root, the first choice last.
