@@ -1,5 +1,7 @@
 # A retried job's sealed agent gets no new carrier
 
+**Overruled.** A run's agents are now [finished with the run](the-program-names-its-writes.md) too.
+
 Jobs have since [got the first option](bugs/adapters/retry-meets-sealed-agent.md). What follows still holds for runs.
 
 ## The problem

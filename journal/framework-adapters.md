@@ -1,5 +1,7 @@
 # Adapters for agent frameworks and queues
 
+**Overruled** in its keys, its names and the time of an agent's finish: [the program now names its writes](the-program-names-its-writes.md).
+
 This is the first design. [A later reading of the frameworks](what-survives-a-retry.md) replaced several of its guesses.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Slots for subgraphs
 
+**Overruled.** [The program now names its writes](the-program-names-its-writes.md), and the slots are deleted.
+
 **Problem.** LangGraph numbers a task's subgraphs as they arrive, and goes on counting in a retry. The number picks a subgraph's checkpoints, and the adapter's names and keys came from it too.
 Three fixes each added a rule or a counter, and each met another shape of program. All of them lived in one process's memory, so a resumption forgot them.
 

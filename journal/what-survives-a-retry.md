@@ -1,5 +1,7 @@
 # What survives a retry in each framework
 
+**Overruled** where it derives keys and names: [the program now names its writes](the-program-names-its-writes.md).
+
 ## The problem
 
 Testers reproduced 38 bugs in [the adapters](framework-adapters.md). Most came from two guesses: which call repeats which, and whose work is running.

@@ -6,13 +6,16 @@ import { z } from "zod";
 
 setTracingDisabled(true);
 
-export const parameters = z.object({ text: z.string() });
+export const parameters = z.object({ mail: z.number(), text: z.string() });
+
+let mails = 0;
 
 export const model = {
   async getResponse() {
     await setTimeout(200);
     console.log("the model files a ticket");
-    const call = { type: "function_call", callId: randomUUID(), name: "file", arguments: '{"text": "It is broken."}' };
+    const input = JSON.stringify({ mail: ++mails, text: "It is broken." });
+    const call = { type: "function_call", callId: randomUUID(), name: "file", arguments: input };
     return { usage: new Usage(), output: [call] };
   },
 };

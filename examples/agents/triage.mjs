@@ -3,7 +3,7 @@ import { Client, current, Runs } from "rootfence";
 import { fenced } from "rootfence/openai-agents";
 import { model, parameters } from "./model.mjs";
 
-const execute = async ({ text }) => (await current().commit("tickets", text)).outcome;
+const execute = async ({ mail, text }) => (await current().commit("tickets", text, { key: `mail-${mail}` })).outcome;
 const file = tool({ name: "file", description: "Files a ticket", parameters, execute });
 const agent = fenced(new Agent({ name: "triage", model, tools: [file] }));
 const runs = new Runs(new Client(process.env.ROOTFENCE_URL));

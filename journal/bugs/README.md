@@ -9,30 +9,13 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [A Celery chord is refused](adapters/chord-is-refused.md) | open |
-| [An edit that drops a write which the API turned away doubles the next write](adapters/edit-that-drops-unsent-write-doubles-the-next.md) | open |
-| [An edited node's changed writes need a quadratic number of requests](adapters/edited-nodes-writes-take-quadratic-time.md) | open |
-| [A failed write gives its key to another that differs only by a header](adapters/failed-write-gives-key-to-other-accounts.md) | open |
-| [A retried Python node that had left its subgraph's stream gets only the rest of that stream](adapters/node-that-leaves-stream-skips-subgraphs-step.md) | open |
-| [A job's retry doubles a write when its agent's parallel calls come in another order](adapters/parallel-tools-double-write-in-retry.md) | open |
-| [A resumed subgraph repeats its finished writes if its delegate has another name](adapters/renamed-delegate-restarts-subgraph.md) | open |
 | [A resumed task gets the saved result of another call if its caller had been retried](adapters/retried-callers-task-waits-and-resumes.md) | open |
-| [A retried node repeats the writes of the tasks of an entrypoint that it invokes](adapters/retried-node-repeats-entrypoints-tasks.md) | open |
-| [A retried node repeats the writes of a subgraph that has `checkpointer=True`](adapters/retried-node-repeats-subgraph-with-memory.md) | open |
-| [A retried subgraph drops each of a person's answers, and asks the same question for ever](adapters/retried-subgraph-asks-for-ever.md) | open |
 | [A retried subgraph asks a person again about an order that their first answer has placed](adapters/retried-subgraph-forgets-siblings-answer.md) | open |
+| [A retried Python subgraph drops a person's no, takes their earlier yes in its place, and pays](adapters/retried-subgraph-takes-earlier-yes.md) | open |
+| [A resumed fan-out is refused if a waiting delegate is slow to reach its subgraph](adapters/slow-delegate-gets-sibling-refused.md) | open |
 | [Jobs that BullMQ dropped as duplicates filled their root](adapters/dropped-duplicates-fill-root.md) | fixed in part |
-| [After an edit of the state, a node's corrected job got KEY_REUSED](adapters/edited-nodes-job-cannot-write.md) | fixed in part |
-| [An edited node's write waits for the answer to another, even at another service](adapters/edited-nodes-write-waits-for-other-service.md) | fixed in part |
-| [A retried subgraph keeps its bad answer if its model is behind a proxy](adapters/fenced-model-call-keeps-subgraphs-bad-answer.md) | fixed in part |
-| [A failed write gets a new key if its delegate is tried again](adapters/retried-delegate-doubles-write.md) | fixed in part |
-| [A retried job repeated the effects of its agent or graph](adapters/retried-job-repeats-agent.md) | fixed in part |
-| [A retry cannot get past a bad answer that its subgraph has saved](adapters/retried-subgraph-keeps-its-bad-answer.md) | fixed in part |
-| [A retried job failed for good because its finished agent was sealed](adapters/retry-meets-sealed-agent.md) | fixed in part |
-| [A retry that leaves out or reorders writes skips one, doubles one, or fails](adapters/retry-shifts-keys.md) | fixed in part |
 | [A suspension failed a BullMQ job whose worker had maxStartedAttempts](adapters/suspension-uses-up-started-attempts.md) | fixed in part |
 | [A ToolNode's waiting tool repeats its write after the upgrade of the SDKs](adapters/toolnode-doubles-write-across-upgrade.md) | fixed in part |
-| [Two jobs with different ids could get one carrier](adapters/two-job-ids-share-one-carrier.md) | fixed in part |
-| [A conditional edge that is wrapped like a node shares its node's keys](adapters/wrapped-router-shares-its-nodes-keys.md) | fixed in part |
 | [A Python act that ends with a BaseException holds its revoke despite a declared time](adapters/act-that-raises-base-exception-holds-revoke.md) | fixed |
 | [An agent with only unprotected tools ran on after a revoke](adapters/agent-runs-on-after-revoke.md) | fixed |
 | [Under createAgent's version v1, parallel sub-agents change carriers at a resumption](adapters/agent-v1-swaps-its-subgraphs-keys.md) | fixed |
@@ -57,10 +40,16 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [After an edit, writes that differ only by a header are made twice](adapters/edit-doubles-writes-that-differ-by-header.md) | fixed |
 | [A person's edit of a retried subgraph is ignored, and the uncorrected write is made](adapters/edit-of-retried-subgraph-is-lost.md) | fixed |
 | [An edit that takes one write away makes the next one again](adapters/edit-that-drops-a-write-doubles-the-next.md) | fixed |
+| [An edit that drops a write which the API turned away doubles the next write](adapters/edit-that-drops-unsent-write-doubles-the-next.md) | fixed |
+| [After an edit of the state, a node's corrected job got KEY_REUSED](adapters/edited-nodes-job-cannot-write.md) | fixed |
 | [An edited node's parallel writes repeat an equal write](adapters/edited-nodes-parallel-writes-double.md) | fixed |
+| [An edited node's write waits for the answer to another, even at another service](adapters/edited-nodes-write-waits-for-other-service.md) | fixed |
+| [An edited node's changed writes need a quadratic number of requests](adapters/edited-nodes-writes-take-quadratic-time.md) | fixed |
 | [An edit of a thread's state repeated the waiting node's writes](adapters/edited-state-doubles-write.md) | fixed |
 | [A write whose 303 led to a 404 got a new key](adapters/failed-read-after-303-doubles-write.md) | fixed |
 | [A failed upload gave its key to another upload](adapters/failed-upload-gives-key-to-next.md) | fixed |
+| [A failed write gives its key to another that differs only by a header](adapters/failed-write-gives-key-to-other-accounts.md) | fixed |
+| [A retried subgraph keeps its bad answer if its model is behind a proxy](adapters/fenced-model-call-keeps-subgraphs-bad-answer.md) | fixed |
 | [In JavaScript, a fork skips the write of a node that returns nothing](adapters/fork-skips-write-of-node-without-result.md) | fixed |
 | [A chain's later task that was given its sender's headers ran under the sender's carrier](adapters/forwarded-headers-skip-chain-task.md) | fixed |
 | [A frozen tool makes a fenced OpenAI agent throw TypeError](adapters/frozen-tool-breaks-fenced-agent.md) | fixed |
@@ -78,11 +67,13 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A retried Python node that had left its subgraph's stream orders twice](adapters/left-stream-doubles-running-write.md) | fixed |
 | [A retried node's agent orders twice if its input is a HumanMessage](adapters/message-object-doubles-retried-agents-write.md) | fixed |
 | [A stopped agent in a named delegate gets a new carrier when its node is retried](adapters/named-delegate-does-not-keep-agent-stopped.md) | fixed |
+| [A retried Python node that had left its subgraph's stream gets only the rest of that stream](adapters/node-that-leaves-stream-skips-subgraphs-step.md) | fixed |
 | [One GET was sent about 80 times](adapters/one-read-is-sent-a-hundred-times.md) | fixed |
 | [Celery's `send_task` raised TypeError for the option `app`](adapters/option-app-breaks-send-task.md) | fixed |
 | [A chain's later Celery task failed for good if the authority was away](adapters/outage-fails-chain-despite-retries.md) | fixed |
 | [An AI SDK agent's parallel tool calls with one id became one effect](adapters/parallel-calls-with-one-id-merge.md) | fixed |
 | [Subgraphs in parallel named delegates repeat their writes at a retry or a resumption](adapters/parallel-delegates-double-subgraphs-writes.md) | fixed |
+| [A job's retry doubles a write when its agent's parallel calls come in another order](adapters/parallel-tools-double-write-in-retry.md) | fixed |
 | [A run hung on a paused proxy, although it knew two healthy ones](adapters/paused-proxy-hangs-runs.md) | fixed |
 | [A Celery chord of plain tasks is refused where an application's tasks are fenced by default](adapters/plain-chord-is-refused.md) | fixed |
 | [A fenced Celery task after a chord of plain tasks is accepted, and then lost](adapters/plain-chord-loses-fenced-task-after-it.md) | fixed |
@@ -96,6 +87,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A rebound agent got REVOKED once its sibling had met the revoke](adapters/rebound-agent-ends-with-its-sibling.md) | fixed |
 | [A rebound agent with a checkpointer ended with its revoked run](adapters/rebound-graph-agent-ends-with-its-run.md) | fixed |
 | [A refusal of the read after a 303 was reported as the write's](adapters/refused-read-after-303-denies-write.md) | fixed |
+| [A resumed subgraph repeats its finished writes if its delegate has another name](adapters/renamed-delegate-restarts-subgraph.md) | fixed |
 | [A Request that was given as options turned a DELETE into a GET](adapters/request-as-options-turns-delete-into-get.md) | fixed |
 | [A BullMQ job that is retried with `resetAttemptsStarted` doubles its agent's write](adapters/reset-job-doubles-agents-write.md) | fixed |
 | [A resume that also updates the state is not taken for an edit](adapters/resume-with-update-cannot-write.md) | fixed |
@@ -103,16 +95,23 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [After a retry, an approval resumes the failed attempt's subgraph](adapters/resumption-meets-failed-attempts-subgraph.md) | fixed |
 | [A retried agent's parallel writes timed out while they waited for each other](adapters/retried-agents-writes-wait-in-turn.md) | fixed |
 | [A retried run finished the carrier of its queued job](adapters/retried-debounce-finishes-queued-job.md) | fixed |
+| [A failed write gets a new key if its delegate is tried again](adapters/retried-delegate-doubles-write.md) | fixed |
 | [A retry policy on an entrypoint repeats the writes of its finished tasks](adapters/retried-entrypoint-doubles-write.md) | fixed |
 | [A job that gives a thread two inputs cannot be retried](adapters/retried-job-of-two-turns-fails.md) | fixed |
+| [A retried job repeated the effects of its agent or graph](adapters/retried-job-repeats-agent.md) | fixed |
 | [A retried job that streams a finished turn gets nothing, and sends an empty reply](adapters/retried-job-streams-nothing.md) | fixed |
 | [A retried node's subgraph returned the answer that the node had refused](adapters/retried-node-gets-subgraphs-old-answer.md) | fixed |
+| [A retried node repeats the writes of the tasks of an entrypoint that it invokes](adapters/retried-node-repeats-entrypoints-tasks.md) | fixed |
+| [A retried node repeats the writes of a subgraph that has `checkpointer=True`](adapters/retried-node-repeats-subgraph-with-memory.md) | fixed |
 | [A retried subgraph takes a person's answer to one question for the next, and pays without asking](adapters/retried-subgraph-answers-second-question.md) | fixed |
+| [A retried subgraph drops each of a person's answers, and asks the same question for ever](adapters/retried-subgraph-asks-for-ever.md) | fixed |
 | [A subgraph's retry repeated the writes of its finished nodes](adapters/retried-subgraph-doubles-write.md) | fixed |
 | [A retried subgraph repeats a write that has a key of its own](adapters/retried-subgraph-forgets-write-with-own-key.md) | fixed |
-| [A retried Python subgraph drops a person's no, takes their earlier yes in its place, and pays](adapters/retried-subgraph-takes-earlier-yes.md) | fixed |
+| [A retry cannot get past a bad answer that its subgraph has saved](adapters/retried-subgraph-keeps-its-bad-answer.md) | fixed |
 | [A retried tool met its own sub-agent sealed](adapters/retried-tool-meets-sealed-sub-agent.md) | fixed |
+| [A retried job failed for good because its finished agent was sealed](adapters/retry-meets-sealed-agent.md) | fixed |
 | [LangGraph's retry policy started a stopped agent under a new carrier](adapters/retry-policy-revives-stopped-agent.md) | fixed |
+| [A retry that leaves out or reorders writes skips one, doubles one, or fails](adapters/retry-shifts-keys.md) | fixed |
 | [An agent that other middleware sent back to its model was already finished](adapters/reviewed-agent-is-finished-too-soon.md) | fixed |
 | [A conditional edge's write got the key of its node's write](adapters/router-shares-its-nodes-keys.md) | fixed |
 | [A run that a plain agent's tool started was never finished](adapters/run-inside-plain-agent-never-finishes.md) | fixed |
@@ -124,7 +123,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A wrapped ToolNode's retry repeats its write in a thread that began with an edit](adapters/seeded-thread-doubles-tools-write.md) | fixed |
 | [A job's OpenAI agent with a session repeated its write in a retry](adapters/session-doubles-retried-agents-write.md) | fixed |
 | [A signal did not end an agent's wait for a suspension at its start](adapters/signal-does-not-end-suspended-wait.md) | fixed |
-| [A resumed fan-out is refused if a waiting delegate is slow to reach its subgraph](adapters/slow-delegate-gets-sibling-refused.md) | fixed |
 | [A slow listener of an OpenAI agent's end got REVOKED under a live root](adapters/slow-listener-meets-sealed-agent.md) | fixed |
 | [A stopped agent's approved call ran under an earlier turn's carrier](adapters/stopped-agent-acts-after-approval.md) | fixed |
 | [A stopped agent got a new carrier when its ToolNode was retried](adapters/stopped-agent-swaps-carrier-in-toolnode.md) | fixed |
@@ -144,8 +142,10 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The subgraphs of parallel tool calls swapped their keys in a retry](adapters/toolnodes-subgraphs-swap-keys.md) | fixed |
 | [With a trimmed history, the AI SDK's second approved call fails with KEY_REUSED](adapters/trimmed-history-breaks-approval-policy.md) | fixed |
 | [An AI SDK agent that trimmed its history skipped its later writes](adapters/trimmed-history-skips-writes.md) | fixed |
+| [Two jobs with different ids could get one carrier](adapters/two-job-ids-share-one-carrier.md) | fixed |
 | [A BullMQ job lost its carrier when its producer updated it](adapters/updated-job-loses-its-carrier.md) | fixed |
 | [A failed write that a second wrapped function sends again gets a new key, and acts twice](adapters/wrapped-fallback-doubles-unsettled-write.md) | fixed |
+| [A conditional edge that is wrapped like a node shares its node's keys](adapters/wrapped-router-shares-its-nodes-keys.md) | fixed |
 
 ## archive
 

@@ -1,6 +1,6 @@
 # An edit that drops a write which the API turned away doubles the next write
 
-Status: open.
+Status: fixed, since [the program names its writes](../../the-program-names-its-writes.md). The rest describes the time before that.
 
 **Found by** a tester of the adapters. A node ordered two items and waited. The API had answered the first with 429. A person took that item out of the state and resumed the thread, and the second item was ordered again under another key. Both languages do this. The guide promises that after an edit a node's equal writes get their first answers.
 

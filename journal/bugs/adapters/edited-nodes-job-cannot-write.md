@@ -1,6 +1,6 @@
 # After an edit of the state, a node's corrected job got KEY_REUSED
 
-Status: fixed in part.
+Status: fixed, since [the program names its writes](../../the-program-names-its-writes.md). The rest describes the time before that.
 
 A tester of the fixes to the adapters suspected it by reading, as a regression from 0.6.0. The corrected order was never made.
 
@@ -10,6 +10,6 @@ A tester of the fixes to the adapters suspected it by reading, as a regression f
 
 **Cost.** In such a job's retry, a write that differs is a new effect too, where another job's gets `KEY_REUSED`. If BullMQ drops such a job for its `deduplication`, the adapter does not finish its carrier.
 
-**Open.** If the corrected job runs before the one that it supersedes, that first job gets `KEY_REUSED`. Letting every job look for a free place would repeat a write with a timestamp whenever a resumed node adds its job again. New names after an edit, as in 0.6.0, silently repeat every unchanged job, which is worse.
+**At that time:** If the corrected job runs before the one that it supersedes, that first job gets `KEY_REUSED`. Letting every job look for a free place would repeat a write with a timestamp whenever a resumed node adds its job again. New names after an edit, as in 0.6.0, silently repeat every unchanged job, which is worse.
 
 **Test.** `test/cases/adapters/edited-nodes-job-cannot-write.py`. `superseded-job-meets-corrected-one.py` shows what is open.

@@ -1,6 +1,6 @@
 # An edited node's changed writes need a quadratic number of requests
 
-Status: open.
+Status: fixed, since [the program names its writes](../../the-program-names-its-writes.md). The rest describes the time before that.
 
 **Found by** a tester of the adapters, in Python and TypeScript. A node sent 40 letters and waited, and an edit changed their text. The resumption made 1,640 requests for its 40 writes. With 150 letters it had sent about 35 after 20 s. Each write is still made once, so this breaks no promise of safety, but a node that writes in bulk all but hangs.
 

@@ -1,6 +1,6 @@
 # A failed write gives its key to another that differs only by a header
 
-Status: open.
+Status: fixed, since [the program names its writes](../../the-program-names-its-writes.md). The rest describes the time before that.
 
 **Found by** a tester of the adapters. With no retry or edit, a run sent the same order for three accounts, which an allowed header named. The API answered the first with 500. The order for the second account got the first one's key, waited for 30 s, and threw `IN_PROGRESS`, so neither of the other orders was made. Both languages do this. The guide gives a write its key by its place, and keeps a key only for a request that is sent again.
 

@@ -1,6 +1,6 @@
 # A retried Python node that had left its subgraph's stream gets only the rest of that stream
 
-Status: open.
+Status: fixed, since [the program names its writes](../../the-program-names-its-writes.md). The rest describes the time before that.
 
 **Found by** a tester of the adapters. A node with a retry policy read its subgraph's stream, and raised at a bad answer. Nothing had written. In the retry the subgraph did not choose again, and its stream lacked that step's update, so the node ordered its default value with no error. A `break` before the failure does the same. The guide says that a retried node's subgraph begins anew unless it failed after a write or a resumption. The same scene in TypeScript was right.
 

@@ -1,6 +1,6 @@
 # A retried node repeats the writes of the tasks of an entrypoint that it invokes
 
-Status: open.
+Status: fixed, since [the program names its writes](../../the-program-names-its-writes.md). The rest describes the time before that.
 
 **Found by** a tester of the adapters. A wrapped node with a retry policy invoked an entrypoint of the functional API, whose wrapped task ordered tea. The entrypoint ended, and then the node failed once. The retry ordered the tea again under another key, in both languages. With a `StateGraph` as the subgraph there is one order. The guide promises that in a retried subgraph's new beginning a node's equal writes get their first answers.
 

@@ -1,6 +1,6 @@
 # A retried node repeats the writes of a subgraph that has `checkpointer=True`
 
-Status: open.
+Status: fixed, since [the program names its writes](../../the-program-names-its-writes.md). The rest describes the time before that.
 
 **Found by** a tester of the adapters. A wrapped node with a retry policy invoked a subgraph that was compiled with `checkpointer=True`. The subgraph ordered tea and ended, and then the node failed once. The retry ordered the tea again under another key, in both languages. Without `checkpointer=True` there is one order. The guide promises that in a retried subgraph's new beginning a node's equal writes get their first answers.
 

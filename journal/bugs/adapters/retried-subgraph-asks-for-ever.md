@@ -1,6 +1,6 @@
 # A retried subgraph drops each of a person's answers, and asks the same question for ever
 
-Status: open.
+Status: fixed, since [the program names its writes](../../the-program-names-its-writes.md). The rest describes the time before that.
 
 **Found by** a tester of the adapters, who compared random graphs before and after 71a8145f. A subgraph was a node with a retry policy. Its node looked something up and then asked a person whether to pay. The look-up failed once after each of the person's answers, as it does with a connection or a login that goes stale while a person thinks, and the retry's look-up succeeded. The person said yes ten times and was asked an eleventh time, with no error and no order. Both languages do this, with answers by id and without. The guide allows that a person is asked again, but not that a graph which ends in plain LangGraph can never end under the adapter.
 

@@ -1,6 +1,6 @@
 # A retry cannot get past a bad answer that its subgraph has saved
 
-Status: fixed in part.
+Status: fixed, since [the program names its writes](../../the-program-names-its-writes.md). The rest describes the time before that.
 
 **Found by** a tester of the fixes to the adapters.
 
@@ -20,7 +20,7 @@ Status: fixed in part.
 
 **Cost.** None.
 
-**Open.** A subgraph that has written, or that an earlier process began, still resumes with its bad answer. A new beginning would silently repeat an agent's writes, and any write with a timestamp, as 0.6.0 did. That is worse than this loud failure.
+**At that time:** A subgraph that has written, or that an earlier process began, still resumes with its bad answer. A new beginning would silently repeat an agent's writes, and any write with a timestamp, as 0.6.0 did. That is worse than this loud failure.
 A mark for "has written" in the checkpoints was considered and not built. A node that writes and then waits saves no checkpoint after its write, so the mark's absence would prove nothing.
 
 **Test.** `test/cases/adapters/retried-subgraph-keeps-its-bad-answer.py`. `subgraph-that-wrote-keeps-its-bad-answer.py` shows what is open.

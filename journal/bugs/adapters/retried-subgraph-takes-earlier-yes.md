@@ -1,6 +1,6 @@
 # A retried Python subgraph drops a person's no, takes their earlier yes in its place, and pays
 
-Status: fixed.
+Status: open. LangGraph itself does this, and the fix below was deleted when [the program began to name its writes](../../the-program-names-its-writes.md).
 
 **Found by** a tester of the adapters, who compared random graphs before and after 71a8145f. A subgraph was a node with a retry policy. A person said yes to its draft without an id, and no to its payment by the interrupt's id. The paying node failed once before its `interrupt`. In the retry that call returned the draft's yes, so the order was placed, and the run ended with no error. Such a mix is ordinary, since LangGraph asks for ids only when several questions wait. The guide says that the subgraph may ask the person again in this case. The adapter must not make a graph act against a person's answer.
 

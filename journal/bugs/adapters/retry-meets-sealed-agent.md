@@ -1,6 +1,6 @@
 # A retried job failed for good because its finished agent was sealed
 
-Status: fixed in part.
+Status: fixed, since [the program names its writes](../../the-program-names-its-writes.md). The rest describes the time before that.
 
 It was a known issue, which a tester of the adapters reproduced. The job failed with attempts left, and made no order.
 
@@ -8,7 +8,7 @@ It was a known issue, which a tester of the adapters reproduced. The job failed 
 
 **Fix.** They are marked when the job succeeds. [Successors](../../a-retry-meets-a-sealed-agent.md) had been built earlier, and let an agent escape its stop.
 
-**Open.** A job holds back only its last 300, so that it cannot fill its root. And a run's agents are still marked at their final answer, as the guide promises, so a retried run can meet a sealed one. `retried-run-meets-sealed-delegate.py` shows that.
+**At that time:** A job holds back only its last 300, so that it cannot fill its root. And a run's agents are still marked at their final answer, as the guide promises, so a retried run can meet a sealed one. `retried-run-meets-sealed-delegate.py` shows that.
 
 **Cost.** Running jobs take more room in their root, and a job that fails for good keeps its children's places too.
 

@@ -1,6 +1,6 @@
 # A resumed fan-out is refused if a waiting delegate is slow to reach its subgraph
 
-Status: fixed.
+Status: open. LangGraph itself does this, and the fix below was deleted when [the program began to name its writes](../../the-program-names-its-writes.md).
 
 **Found by** a tester of the adapters, in Python and TypeScript. A resumed node ran its waiting delegate under the same name, beside a new one. The waiting one took 12 s to reach its subgraph, as it would with a slow model. The new one got `INVALID`, which told the program to keep names that it had kept, and the resumption failed.
 

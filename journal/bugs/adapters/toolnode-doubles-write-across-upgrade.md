@@ -1,6 +1,6 @@
 # A ToolNode's waiting tool repeats its write after the upgrade of the SDKs
 
-Status: fixed in part.
+Status: fixed in part. [The program names its writes](../../the-program-names-its-writes.md) now, but work must end before an upgrade. The rest describes the time before that.
 
 Found by a second tester of the adapters, as a regression from the first fixes. A tool that wrote and then waited on 0.6.0 wrote again when 0.7.0 resumed it.
 
@@ -10,6 +10,6 @@ Found by a second tester of the adapters, as a regression from the first fixes. 
 
 **Cost.** A resumption reads its checkpoint once more.
 
-**Open.** Those waiting tasks also keep the bug of 0.6.0: the run's count begins again, so a write can meet an earlier node's. Nothing stored says how many writes the run had made before the task, or which of them the task made. So a write at a used place may be a repeat or a new one, and no rule serves both.
+**At that time:** Those waiting tasks also keep the bug of 0.6.0: the run's count begins again, so a write can meet an earlier node's. Nothing stored says how many writes the run had made before the task, or which of them the task made. So a write at a used place may be a repeat or a new one, and no rule serves both.
 
 **Test.** `test/cases/adapters/toolnode-doubles-write-across-upgrade.py`. `upgraded-node-keeps-runs-keys.py` shows what is open.

@@ -1,6 +1,6 @@
 # A conditional edge that is wrapped like a node shares its node's keys
 
-Status: fixed in part.
+Status: fixed, since [the program names its writes](../../the-program-names-its-writes.md). The rest describes the time before that.
 
 **Found by** a tester of the adapters. A node made one write, and its conditional edge, which was also wrapped in `fenced_node`, made another. The second got `KEY_REUSED`, and the run failed. Both languages do this. In Python, a node that called one wrapped function twice lost the second, equal write with no error. The guide says that a write's key comes from its place among the writes to the service.
 
@@ -12,6 +12,6 @@ The SDKs of 0.6.0 have it too.
 
 **Cost.** An equal write by a second wrapped function is now a second effect, where it got the first one's answer.
 
-**Open.** A function that is called again gets the same keys, as does another closure with the same code. Such a call looks just like a retry by a decorator around the wrapper, whose writes new keys would silently repeat.
+**At that time:** A function that is called again gets the same keys, as does another closure with the same code. Such a call looks just like a retry by a decorator around the wrapper, whose writes new keys would silently repeat.
 
 **Test.** [The case](../../../test/cases/adapters/wrapped-router-shares-its-nodes-keys.py). `wrapped-function-called-twice-skips-write.py` shows what is open.

@@ -7,11 +7,12 @@ const suspendedDelayMs = 2000;
 type NewJob = Parameters<Queue["addBulk"]>[0][number];
 type Adding = Pick<Queue, "qualifiedName" | "add" | "addBulk" | "getJob">;
 
-/** Makes `add` and `addBulk` give each job a carrier under the current work. It changes and returns the queue. */
+/** Makes `add` and `addBulk` give each job a carrier, named by its `jobId`. It changes and returns the queue. */
 export function fencedQueue<Q extends Adding>(queue: Q): Q {
   const [add, addBulk] = [queue.add.bind(queue), queue.addBulk.bind(queue)];
   async function addAll(jobs: NewJob[], store: (jobs: NewJob[]) => Promise<Job[]>): Promise<Job[]> {
     const carried = [];
+    for (const job of jobs) check(job);
     for (const job of jobs) carried.push(await withCarrier(current(), queue.qualifiedName, job));
     const added = await store(carried);
     await Promise.all(carried.map((job) => finishIfDropped(current(), queue, job)));
@@ -72,19 +73,23 @@ async function storedToken(queue: Adding, id: string): Promise<string | undefine
   return (await queue.getJob(id))?.data?.rootfence;
 }
 
-async function withCarrier(work: Work, queue: string, job: NewJob): Promise<NewJob> {
-  const data = job.data ?? {};
-  if (Object.prototype.toString.call(data) !== "[object Object]" || "toJSON" in data || "rootfence" in data) {
+function check({ data, opts }: NewJob): void {
+  const given = data ?? {};
+  if (Object.prototype.toString.call(given) !== "[object Object]" || "toJSON" in given || "rootfence" in given) {
     throw new RootfenceError("INVALID", "a job's data must be a plain object, without the field rootfence");
   }
+  if (!opts?.jobId) {
+    throw new RootfenceError(
+      "INVALID",
+      'a job needs an id; pass one that is the same in every retry of its sender, such as { jobId: "confirm-order-17" }',
+    );
+  }
+}
+
+async function withCarrier(work: Work, queue: string, job: NewJob): Promise<NewJob> {
   // A job's id is unique only in its queue.
-  const id = job.opts?.jobId ? JSON.stringify([queue, job.opts.jobId]) : undefined;
-  const rootfence = await work.job(job.name, id);
-  // Only an id that a retry has too can show that no copy of the job is in the queue.
-  // But after an edit, that id would make BullMQ drop a corrected job.
-  const needsId = job.opts?.deduplication && !job.opts.deduplication.keepLastIfActive && !id && !work.isEdited;
-  const opts = needsId ? { ...job.opts, jobId: `rootfence-${work.carrierOfJob(rootfence)}` } : job.opts;
-  return { ...job, data: { ...data, rootfence }, opts };
+  const rootfence = await work.job(job.name, JSON.stringify([queue, job.opts?.jobId]));
+  return { ...job, data: { ...job.data, rootfence } };
 }
 
 /** No worker will finish the carrier of a job that BullMQ has dropped, and such carriers would fill their root. */

@@ -8,6 +8,7 @@ from unittest import mock
 from support import TOKEN
 
 from rootfence import Carrier, Client, Error, Runs, Work, current, streaming
+from rootfence._names import task_name
 
 client = mock.create_autospec(Client, instance=True)
 client.spawn.return_value = [Carrier("", TOKEN)]
@@ -61,4 +62,4 @@ class AmbientTest(unittest.TestCase):
                 yield work
 
         with own_run() as work, current().delegate("clerk", services=["mail"]) as clerk:
-            self.assertEqual(clerk.branch.path[:-1], work.branch.path)
+            self.assertIs(clerk.branch, work.child(task_name("clerk"), ["mail"]).branch)

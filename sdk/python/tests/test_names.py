@@ -8,24 +8,20 @@ from rootfence import Carrier, Client, Runs
 
 
 def derive(way: list[list[str]]) -> list[str]:
-    """Follow the way from a run, and return the names that were spawned and then the keys of two writes."""
+    """Follow the way from a run, and return the names that were spawned."""
     client = mock.create_autospec(Client, instance=True)
     client.spawn.return_value = [Carrier("", TOKEN)]
-    client.commit.return_value.outcome = "committed"
     with ExitStack() as blocks:
         work = blocks.enter_context(Runs(client).run(TOKEN, "run", services=["mail"]))
         for kind, *words in way:
             if kind == "delegate":
                 work = blocks.enter_context(work.delegate(*words))
             elif kind == "job":
-                work.job(*words).branch.token()
+                work.job(*words)
             else:
-                work = work.step(*words) if kind == "step" else work.agent(*words)
-        for _ in range(2):
-            work.commit("mail", "tea")
-    return [call.args[1].name for call in client.spawn.call_args_list] + [
-        call.args[2] for call in client.commit.call_args_list
-    ]
+                work = work.agent(*words)
+                work.before_model()
+    return [call.args[1].name for call in client.spawn.call_args_list]
 
 
 class NamesTest(unittest.TestCase):

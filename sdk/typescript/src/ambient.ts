@@ -3,7 +3,7 @@ import { AsyncLocalStorage } from "node:async_hooks";
 import { RootfenceError } from "./errors.js";
 import type { Work } from "./work.js";
 
-/** For adapters. It holds a function, since a framework may move from step to step without entering each. */
+/** For adapters. It holds a function, since a framework may move from agent to agent without entering each. */
 export const ambient = new AsyncLocalStorage<(() => Work) | undefined>();
 
 /** Returns the work that called this code. */

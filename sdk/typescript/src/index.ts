@@ -6,7 +6,6 @@
  * loopback.
  */
 export { ambient, current } from "./ambient.js";
-export { maxHeldBack } from "./branch.js";
 export { type AnswerKind, isReadMethod, kindOfStatus } from "./classify.js";
 export { type CallOptions, type Carrier, type CarrierSpec, Client, type ClientOptions } from "./client.js";
 export { type Kind, kindOf, RootfenceError } from "./errors.js";
@@ -42,4 +41,4 @@ export { NotAcknowledged, PartlyRebound } from "./roots.js";
 export { type RunSpec, Runs, type RunsOptions } from "./runs.js";
 export { narrow, parseToken, protectedHeaders, type Token } from "./token.js";
 export type { Top, TopFilter, Traffic } from "./top.js";
-export type { EffectOptions, Narrowing, Work } from "./work.js";
+export { type EffectOptions, fresh, type Narrowing, type Work } from "./work.js";

@@ -2,8 +2,9 @@
 import { Branch, type Tree } from "./branch.js";
 import type { Client } from "./client.js";
 import { Proxies } from "./proxies.js";
-import { isEdited, Seals } from "./seals.js";
+import { Seals } from "./seals.js";
 import { parseToken } from "./token.js";
+import { Unfinished } from "./unfinished.js";
 import { type Narrowing, type Settings, Work } from "./work.js";
 
 export interface RunsOptions {
@@ -16,7 +17,7 @@ export interface RunsOptions {
 export interface RunSpec extends Narrowing {
   /** A root's token, which needs `services`, or a carrier's. */
   token: string;
-  /** Unique under the token. The same name again is a retry of the same run, with the same carriers and keys. */
+  /** Unique under the token. The same name again is a retry of the same run, with the same carriers. */
   name: string;
 }
 
@@ -24,6 +25,7 @@ export interface RunSpec extends Narrowing {
 export class Runs {
   readonly #client: Client;
   readonly #settings: Settings;
+  readonly #unfinished = new Unfinished();
 
   constructor(client: Client, { proxies = {}, secrets = [] }: RunsOptions = {}) {
     this.#client = client;
@@ -36,7 +38,12 @@ export class Runs {
   /** Runs `body` under a carrier of its own. If that is found revoked, it throws REVOKED whatever `body` does. */
   async run<T>({ token, name, services, allow }: RunSpec, body: () => T | PromiseLike<T>): Promise<T> {
     parseToken(token);
-    const tree: Tree = { client: this.#client, whenSuspended: "wait", heldBack: new Set() };
+    const tree: Tree = {
+      client: this.#client,
+      whenSuspended: "wait",
+      heldBack: new Set(),
+      unfinished: this.#unfinished,
+    };
     tree.top = new Branch(tree, token).child({ name, services, allow, kind: "task" });
     return this.#complete(tree.top, body);
   }
@@ -47,12 +54,13 @@ export class Runs {
     body: () => T | PromiseLike<T>,
     { whenSuspended = "yield" }: Partial<Pick<Tree, "whenSuspended">> = {},
   ): Promise<T> {
-    const tree: Tree = { client: this.#client, whenSuspended, heldBack: new Set() };
-    return this.#complete(new Branch(tree, this.#settings.seals.open(sealed)), body, isEdited(sealed));
+    const tree: Tree = { client: this.#client, whenSuspended, heldBack: new Set(), unfinished: this.#unfinished };
+    return this.#complete(new Branch(tree, this.#settings.seals.open(sealed)), body);
   }
 
-  #complete<T>(branch: Branch, body: () => T | PromiseLike<T>, isEdited = false): Promise<T> {
-    const work = Object.assign(new Work(this.#settings, branch), { isEdited });
-    return branch.complete(() => work.run(body));
+  async #complete<T>(branch: Branch, body: () => T | PromiseLike<T>): Promise<T> {
+    const result = await branch.perform(() => new Work(this.#settings, branch).run(body));
+    await branch.complete();
+    return result;
   }
 }

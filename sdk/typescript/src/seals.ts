@@ -5,13 +5,6 @@ import { RootfenceError } from "./errors.js";
 const minSecret = 32;
 const nonceBytes = 12;
 const tagBytes = 16;
-// It is no character of base64, so a worker of 0.6.0 passes over it.
-const editedMark = "*";
-
-/** Says whether the job was added after an edit, and so may differ from an earlier job with its carrier. */
-export function isEdited(sealed: unknown): boolean {
-  return typeof sealed === "string" && sealed.endsWith(editedMark);
-}
 
 export class Seals {
   readonly #keys: Buffer[];
@@ -26,13 +19,13 @@ export class Seals {
     this.#keys = secrets.map((secret) => createHmac("sha256", secret).update("rootfence job").digest());
   }
 
-  seal(token: string, isEdited = false): string {
+  seal(token: string): string {
     const [key] = this.#keys;
     if (!key) throw new RootfenceError("INVALID", "a job's token must be encrypted; give Runs the option secrets");
     const nonce = randomBytes(nonceBytes);
     const cipher = createCipheriv("aes-256-gcm", key, nonce);
     const bytes = Buffer.concat([nonce, cipher.update(token), cipher.final(), cipher.getAuthTag()]);
-    return bytes.toString("base64") + (isEdited ? editedMark : "");
+    return bytes.toString("base64");
   }
 
   open(sealed: unknown): string {

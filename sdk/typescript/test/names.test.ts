@@ -1,25 +1,23 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type CarrierSpec, type Client, current, type Effect, Runs, type Work } from "../src/index.js";
+import { type CarrierSpec, type Client, current, Runs, type Work } from "../src/index.js";
 import { vectors } from "./support.js";
 
 const { token } = vectors("tokens.json").parse[0];
 
-/** Follows the way from a run, and returns the names that were spawned and then the keys of two writes. */
+/** Follows the way from a run, and returns the names that were spawned. */
 async function derive(way: string[][]): Promise<string[]> {
   const derived: string[] = [];
   const client = {
     spawn: async (_: string, specs: CarrierSpec[]) => specs.map(({ name }) => derived.push(name) && { token }),
-    commit: async (_: string, { key }: Effect) => derived.push(key) && { outcome: "committed" },
     finishCarrier: async () => "",
   };
   async function follow(work: Work, [next, ...rest]: string[][]): Promise<unknown> {
-    if (!next) return Promise.all([work.commit("mail", "tea"), work.commit("mail", "tea")]);
-    const [kind, name = "", id] = next;
+    if (!next) return;
+    const [kind, name = "", id = ""] = next;
     if (kind === "delegate") return work.delegate(name, () => follow(current(), rest));
-    if (kind === "step") return follow(work.step(...next.slice(1)), rest);
     if (kind === "job") return work.job(name, id).then(() => follow(work, rest));
-    const agent = work.agent(name, id);
+    const agent = work.agent(name);
     await agent.beforeModel();
     return follow(agent, rest);
   }
@@ -28,6 +26,6 @@ async function derive(way: string[][]): Promise<string[]> {
   return derived;
 }
 
-test("names and keys are those of the vectors", async () => {
+test("names are those of the vectors", async () => {
   for (const { way, typescript } of vectors("names.json")) assert.deepEqual(await derive(way), typescript);
 });

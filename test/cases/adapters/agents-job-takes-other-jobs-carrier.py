@@ -12,9 +12,9 @@ import { fenced } from "rootfence/ai";
 import { z } from "zod";
 import { Queue, Worker } from "bullmq";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
-import { aiModel, connection, control, inRun, order, report, runs } from "./shared.mjs";
+import { aiModel, connection, control, inRun, order, report, runs, withIds } from "./shared.mjs";
 
-const queue = fencedQueue(new Queue("orders", { connection }));
+const queue = withIds(fencedQueue(new Queue("orders", { connection })));
 const model = await aiModel(() => ["tea", "milk"].map((item) => ["buy", { item }]));
 async function plan(job) {
   async function execute({ item }) {
@@ -25,7 +25,7 @@ async function plan(job) {
   const { content } = await fenced("planner", generateText)({ model, tools, prompt: "shop", telemetry: { isEnabled: false } });
   for (const part of content) if (part.type === "tool-error") throw part.error;
 }
-await inRun(() => fencedQueue(new Queue("plans", { connection })).add("plan", {}, { attempts: 2 }));
+await inRun(() => withIds(fencedQueue(new Queue("plans", { connection }))).add("plan", {}, { attempts: 2 }));
 new Worker("plans", fencedProcessor(runs, plan), { connection }).on("completed", () => report("the plan completed"));
 new Worker("orders", fencedProcessor(runs, (job) => order(job.data.item)), { connection })
   .on("completed", (job) => report(`${job.data.item} completed`))

@@ -1,4 +1,4 @@
-# mark: fixed
+# mark: open
 """A node runs two agents with checkpointers of their own, each in a named delegate. The second waits for a person.
 The resumed node skips the first.
 

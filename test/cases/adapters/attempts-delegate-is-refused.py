@@ -13,7 +13,7 @@ import { Queue, Worker } from "bullmq";
 import { current } from "rootfence";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
 import { fencedNode } from "rootfence/langgraph";
-import { connection, control, inRun, main, order, runs } from "./shared.mjs";
+import { connection, control, inRun, main, order, runs, withIds } from "./shared.mjs";
 
 const State = Annotation.Root({ text: Annotation() });
 const graphOf = (node) => new StateGraph(State).addNode("node", fencedNode(node)).addEdge(START, "node");
@@ -29,7 +29,7 @@ async function job({ attemptsMade }) {
   attempt = attemptsMade;
   return (await graph.invoke(attempt ? null : { text: "shop" }, config)).text;
 }
-await inRun(() => fencedQueue(new Queue("orders", { connection })).add("job", {}, { attempts: 2 }));
+await inRun(() => withIds(fencedQueue(new Queue("orders", { connection }))).add("job", {}, { attempts: 2 }));
 await main(() => new Promise((end) => new Worker("orders", fencedProcessor(runs, job), { connection })
   .on("completed", (_, result) => end(result))
   .on("failed", (job, error) => job.attemptsMade === 2 && end(error))));
@@ -71,7 +71,7 @@ def job(task):
 
 def send():
     with run():
-        return job.delay().result
+        return enqueue(job.s()).result
 
 main(send)
 """

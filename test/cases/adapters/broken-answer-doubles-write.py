@@ -7,15 +7,14 @@ from rig import CONTROL, main
 
 DRIVER = """
 import { setTimeout as sleep } from "node:timers/promises";
-import { current } from "rootfence";
-import { inRun, main, report, variant } from "./shared.mjs";
+import { inRun, main, post, report, variant } from "./shared.mjs";
 
 await main(() =>
   inRun(async () => {
     for (let attempt = 0; attempt < 2; attempt++) {
       try {
         const signal = AbortSignal.timeout(variant === "timeout" ? 4000 : 10000);
-        const response = await current().fetch("orders", "/orders", { method: "POST", body: "tea", signal });
+        const response = await post("tea", { body: "tea", signal });
         return await response.text();
       } catch (error) {
         await report(String(error));

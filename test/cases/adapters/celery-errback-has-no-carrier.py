@@ -26,7 +26,9 @@ def old_refund(task_id):
 
 def send():
     with run():
-        buy.apply_async(link_error=(old_refund if CONTROL else refund).s())
+        errback = (old_refund if CONTROL else refund).s()
+        refused(lambda: buy.apply_async(job_id="tea", link_error=errback))
+        buy.apply_async(job_id="tea", link_error=errback.set(job_id="tea"))
     return "sent"
 
 send_or_work(app, send)

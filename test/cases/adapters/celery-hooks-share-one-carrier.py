@@ -15,7 +15,7 @@ alert = app.task(order, name="alert") if CONTROL else mail
 
 class Watched(fenced):
     def on_retry(self, *_):
-        alert.delay("it is late")
+        enqueue(alert.s("it is late"))
 
 @app.task(name="ship", base=Watched, bind=True)
 def ship(task):
@@ -24,7 +24,7 @@ def ship(task):
 
 def send():
     with run():
-        (ship.s() | mail.si("it has shipped")).delay()
+        enqueue(ship.s() | mail.si("it has shipped"))
 
 send_or_work(app, send)
 """

@@ -21,7 +21,7 @@ def choose():
 
 def send():
     with run():
-        (choose.s() | buy.s()).delay()
+        enqueue(choose.s() | buy.s())
     return "sent"
 
 send_or_work(app, send if CONTROL else lambda: ThreadPoolExecutor().submit(send).result())

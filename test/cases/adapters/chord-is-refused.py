@@ -13,7 +13,7 @@ buy = app.task(order, name="buy")
 def send():
     tea, jam, stamp = (buy.si(item) for item in ("tea", "jam", "stamp"))
     with run():
-        (chain(tea, jam, stamp) if CONTROL else chord([tea, jam], stamp)).delay()
+        enqueue(chain(tea, jam, stamp) if CONTROL else chord([tea, jam], stamp))
     return "sent"
 
 send_or_work(app, send)

@@ -9,22 +9,22 @@ from rig import CONTROL, main, until, wait
 DRIVER = """
 import { Queue } from "bullmq";
 import { fencedQueue } from "rootfence/bullmq";
-import { connection, inRun, main, report } from "./shared.mjs";
+import { connection, inRun, main, report, withIds } from "./shared.mjs";
 
-const queue = fencedQueue(new Queue("orders", { connection }));
+const queue = withIds(fencedQueue(new Queue("orders", { connection })));
 const debounced = { delay: 600_000, deduplication: { id: "cart", ttl: 600_000, extend: true, replace: true } };
 await report("adding");
-await main(() => inRun(async () => (await queue.add("buy", {}, debounced), report("added"))));
+await main(() => inRun(async () => (await queue.add("buy", { root: process.argv[2] }, debounced), report("added"))));
 """
 
 
 def play(rig):
     rig.redis()
-    rig.javascript(DRIVER, TOKEN=rig.root("other")).result()
+    rig.javascript(DRIVER, "other", TOKEN=rig.root("other")).result()
     if not CONTROL:
         rig.cli("suspend", "other", "--reason", "a test")
     rig.reset()
-    live = rig.javascript(DRIVER, TOKEN=rig.root("live"))
+    live = rig.javascript(DRIVER, "live", TOKEN=rig.root("live"))
     until("the add began", lambda: rig.events)
     if wait(lambda: "added" in rig.events, 10):
         return False, "the live root's add returned"

@@ -10,15 +10,15 @@ DRIVER = """
 import { setTimeout as sleep } from "node:timers/promises";
 import { Queue, Worker } from "bullmq";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
-import { connection, control, inRun, main, runs } from "./shared.mjs";
+import { connection, control, inRun, main, runs, withIds } from "./shared.mjs";
 
-const queue = fencedQueue(new Queue("sync", { connection }));
+const queue = withIds(fencedQueue(new Queue("sync", { connection })));
 new Worker("sync", fencedProcessor(runs, async () => {}), { connection, concurrency: 100 });
 const options = control ? {} : { deduplication: { id: "inbox", ttl: 3600000 } };
 await main(() =>
   inRun(async () => {
     for (let round = 0; round < 102; round++) {
-      await Promise.all(Array.from({ length: 100 }, () => queue.add("refresh", {}, options)));
+      await Promise.all(Array.from({ length: 100 }, (_, number) => queue.add("refresh", { round, number }, options)));
       while (await queue.getWaitingCount()) await sleep(10);
     }
     await queue.add("other", {});

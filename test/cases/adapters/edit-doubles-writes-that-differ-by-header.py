@@ -8,16 +8,15 @@ from rig import main
 
 JAVASCRIPT = """
 import { Annotation, Command, END, interrupt, MemorySaver, START, StateGraph } from "@langchain/langgraph";
-import { current } from "rootfence";
 import { fencedNode } from "rootfence/langgraph";
-import { control, inRun, main, order } from "./shared.mjs";
+import { control, inRun, main, order, post } from "./shared.mjs";
 
 const State = Annotation.Root({ item: Annotation() });
 const config = { configurable: { thread_id: "1" } };
 async function buy({ item }) {
   for (const account of item) {
-    const init = { method: "POST", body: control ? account : "tea", headers: { "X-Account": account } };
-    await (await current().fetch("orders", "/orders", init)).text();
+    const init = { body: control ? account : "tea", headers: { "X-Account": account } };
+    await (await post(account, init)).text();
   }
   interrupt("is that all?");
   return {};
@@ -44,7 +43,7 @@ config = {"configurable": {"thread_id": "1"}}
 def buy(state):
     for account in state["item"]:
         body = account if CONTROL else "tea"
-        current().request("orders", "POST", "/orders", body=body, headers={"X-Account": account})
+        post(account, body=body, headers={"X-Account": account})
     interrupt("is that all?")
 
 graph = StateGraph(State).add_node("buy", fenced_node(buy)).add_edge(START, "buy").compile(InMemorySaver())

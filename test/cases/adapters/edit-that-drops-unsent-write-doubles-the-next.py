@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node orders two items and waits. The API answers the first with 429. A person takes that item out of the state.
 
 The control has the API accept both.

@@ -13,7 +13,7 @@ import { control, inRun, main, order } from "./shared.mjs";
 
 const config = { configurable: { thread_id: "1" } };
 const graph = new StateGraph(MessagesAnnotation)
-  .addNode("buy", fencedNode(async () => ({ messages: interrupt(await order("tea")) })))
+  .addNode("buy", fencedNode(async ({ messages }) => ({ messages: interrupt(await order("tea", messages.length)) })))
   .addEdge(START, "buy")
   .addEdge("buy", "buy")
   .compile({ checkpointer: new MemorySaver() });

@@ -11,14 +11,14 @@ import { Annotation, Command, interrupt, MemorySaver, START, StateGraph } from "
 import { Queue, Worker } from "bullmq";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
 import { fencedNode } from "rootfence/langgraph";
-import { connection, control, inRun, order, report, runs } from "./shared.mjs";
+import { connection, control, inRun, order, report, runs, withIds } from "./shared.mjs";
 
-const [queue, config] = [fencedQueue(new Queue("orders", { connection })), { configurable: { thread_id: "1" } }];
+const [queue, config] = [withIds(fencedQueue(new Queue("orders", { connection }))), { configurable: { thread_id: "1" } }];
 new Worker("orders", fencedProcessor(runs, ({ data }) => order(data.item)), { connection })
   .on("completed", () => report("succeeded"))
   .on("failed", (_, error) => report(`failed ${error.reason}`));
 async function shop({ items }) {
-  for (const item of items) await queue.add("buy", { item });
+  for (const item of items) await queue.add("buy", { item }, { removeOnComplete: true });
   interrupt("right?");
 }
 const graph = new StateGraph(Annotation.Root({ items: Annotation() })).addNode("shop", fencedNode(shop)).addEdge(START, "shop").compile({ checkpointer: new MemorySaver() });
@@ -45,7 +45,7 @@ def choose(item):
 
 def shop(state):
     for item in state["items"]:
-        (choose.s(item) | buy.s()).delay()
+        enqueue(choose.s(item) | buy.s())
     interrupt("right?")
 
 def send():

@@ -16,7 +16,7 @@ const State = Annotation.Root({ item: Annotation() });
 const config = { configurable: { thread_id: "1" } };
 async function buy({ item }) {
   if (control) for (const each of item) await order(each);
-  else await Promise.all(item.map(order));
+  else await Promise.all(item.map((each) => order(each)));
   interrupt("is that all?");
   return {};
 }
@@ -42,7 +42,7 @@ config = {"configurable": {"thread_id": "1"}}
 import asyncio
 
 async def buy(state):
-    orders = [current().arequest("orders", "POST", "/orders", body=item) for item in state["item"]]
+    orders = [apost(item, body=item) for item in state["item"]]
     [await each for each in orders] if CONTROL else await asyncio.gather(*orders)
     interrupt("is that all?")
 

@@ -16,7 +16,7 @@ const config = { configurable: { thread_id: "1" } };
 import { report } from "./shared.mjs";
 async function buy() {
   interrupt("go ahead?");
-  const ask = async () => { await current().commit("tickets", "please approve"); await report("asked"); };
+  const ask = async () => { await current().commit("tickets", "please approve", { key: "ticket" }); await report("asked"); };
   const [item] = await Promise.all([order("tea"), ask()]);
   return { item };
 }
@@ -41,12 +41,12 @@ config = {"configurable": {"thread_id": "1"}}
 import asyncio
 
 async def ask():
-    await current().acommit("tickets", "please approve")
+    await current().acommit("tickets", "please approve", key="ticket")
     report("asked")
 
 async def buy(state):
     interrupt("go ahead?")
-    answer, _ = await asyncio.gather(current().arequest("orders", "POST", "/orders", body="tea"), ask())
+    answer, _ = await asyncio.gather(apost("tea", body="tea"), ask())
     return {"item": answer.body.decode()}
 
 graph = StateGraph(State).add_node("buy", fenced_node(buy)).add_edge(START, "buy").compile(InMemorySaver())

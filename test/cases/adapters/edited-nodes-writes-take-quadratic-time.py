@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node sends 40 letters, and waits. An edit of the state changes their text.
 
 The control's edit keeps the text.

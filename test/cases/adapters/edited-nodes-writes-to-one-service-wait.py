@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node waits for a person, who edits its state. Only then it sends two writes side by side, to one service. The first is
 answered once the second has happened, as a call that waits for an approval is. The control makes no edit.
 """
@@ -41,12 +41,12 @@ config = {"configurable": {"thread_id": "1"}}
 import asyncio
 
 async def ask():
-    await current().arequest("orders", "POST", "/orders", body="please approve")
+    await apost("ticket", body="please approve")
     report("asked")
 
 async def buy(state):
     interrupt("go ahead?")
-    answer, _ = await asyncio.gather(current().arequest("orders", "POST", "/orders", body="tea"), ask())
+    answer, _ = await asyncio.gather(apost("tea", body="tea"), ask())
     return {"item": answer.body.decode()}
 
 graph = StateGraph(State).add_node("buy", fenced_node(buy)).add_edge(START, "buy").compile(InMemorySaver())

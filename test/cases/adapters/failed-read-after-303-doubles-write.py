@@ -10,7 +10,7 @@ from shared import *
 def buy():
     with run():
         for _ in range(3):
-            if (status := current().request("orders", "POST", "/orders", body="tea").status) < 400:
+            if (status := post("tea", body="tea").status) < 400:
                 return status
             report(str(status))
 
@@ -18,13 +18,12 @@ main(buy)
 """
 
 JAVASCRIPT = """
-import { current } from "rootfence";
-import { inRun, main, report } from "./shared.mjs";
+import { inRun, main, post, report } from "./shared.mjs";
 
 await main(() =>
   inRun(async () => {
     for (let attempt = 0; attempt < 3; attempt++) {
-      const { status } = await current().fetch("orders", "/orders", { method: "POST", body: "tea" });
+      const { status } = await post("tea", { body: "tea" });
       if (status < 400) return status;
       await report(String(status));
     }

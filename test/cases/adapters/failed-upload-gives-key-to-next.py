@@ -8,21 +8,20 @@ from rig import main, until
 
 DRIVER = """
 import { Queue, Worker } from "bullmq";
-import { current } from "rootfence";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
-import { connection, control, inRun, report, runs } from "./shared.mjs";
+import { connection, control, inRun, post, report, runs, withIds } from "./shared.mjs";
 
 const work = fencedProcessor(runs, async () => {
   const failed = [];
   for (const item of ["<tea>", "<jam>"]) {
     const body = new FormData();
     body.set("item", item);
-    const response = await current().fetch("orders", control ? `/files?${item}` : "/files", { method: "POST", body });
+    const response = await post(item, { body }, control ? `/files?${item}` : "/files");
     if (!response.ok) failed.push(response.status);
   }
   if (failed.length > 0) throw new Error(`the API answered ${failed}`);
 });
-await inRun(() => fencedQueue(new Queue("files", { connection })).add("upload", {}, { attempts: 5 }));
+await inRun(() => withIds(fencedQueue(new Queue("files", { connection }))).add("upload", {}, { attempts: 5 }));
 new Worker("files", work, { connection })
   .on("completed", () => report("completed"))
   .on("failed", (job, error) => job.attemptsMade === 5 && report(`failed for good with ${error.reason}`));

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A run sends one order for each of three accounts, which a header names. The API answers the first with 500.
 
 The control names the account in the body too.
@@ -7,13 +7,12 @@ The control names the account in the body too.
 from rig import main
 
 JAVASCRIPT = """
-import { current } from "rootfence";
-import { control, inRun, main } from "./shared.mjs";
+import { control, inRun, main, post } from "./shared.mjs";
 
 await main(() => inRun(async () => {
   for (const account of ["ada", "bob", "cy"]) {
-    const init = { method: "POST", body: control ? account : "tea", headers: { "X-Account": account } };
-    await (await current().fetch("orders", "/orders", init)).text();
+    const init = { body: control ? account : "tea", headers: { "X-Account": account } };
+    await (await post(account, init)).text();
   }
   return "done";
 }));
@@ -26,7 +25,7 @@ def whole():
     with run():
         for account in ["ada", "bob", "cy"]:
             body = account if CONTROL else "tea"
-            current().request("orders", "POST", "/orders", body=body, headers={"X-Account": account})
+            post(account, body=body, headers={"X-Account": account})
     return "done"
 
 main(whole)

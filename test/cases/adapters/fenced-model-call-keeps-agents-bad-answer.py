@@ -8,7 +8,7 @@ from rig import main
 JAVASCRIPT = """
 import { Annotation, MemorySaver, START, StateGraph } from "@langchain/langgraph";
 import { createAgent } from "langchain";
-import { current } from "rootfence";
+import { current, fresh } from "rootfence";
 import { fenced } from "rootfence/langgraph";
 import { control, inRun, langchainModel, main } from "./shared.mjs";
 
@@ -16,7 +16,7 @@ const State = Annotation.Root({ item: Annotation() });
 const answers = ["tea", "poison"];
 let answer;
 const model = await langchainModel(async () => {
-  if (!control) await (await current().fetch("orders", "/chat", { method: "POST", body: "a prompt", key: crypto.randomUUID() })).text();
+  if (!control) await (await current().fetch("orders", "/chat", { method: "POST", body: "a prompt", key: fresh })).text();
   answer = answers.pop();
   return [];
 });
@@ -39,7 +39,6 @@ await main(() => inRun(() => graph.invoke({ item: "" }, config)).then(({ item })
 
 PYTHON = """
 from typing import TypedDict
-from uuid import uuid4
 from langchain.agents import create_agent
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.graph import START, StateGraph
@@ -52,7 +51,7 @@ answers, given = ["tea", "poison"], []
 
 def script(_):
     if not CONTROL:
-        current().request("orders", "POST", "/chat", body="a prompt", key=str(uuid4()))
+        current().request("orders", "POST", "/chat", body="a prompt", key=rootfence.FRESH)
     given.append(answers.pop())
     return []
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A subgraph asks its model through the proxy, with a new key as the guide says. Its next node refuses the answer, and its
 parent's retry policy runs it again. The control asks the model directly.
 """
@@ -7,7 +7,7 @@ from rig import main
 
 JAVASCRIPT = """
 import { Annotation, Command, END, interrupt, MemorySaver, START, StateGraph } from "@langchain/langgraph";
-import { current } from "rootfence";
+import { current, fresh } from "rootfence";
 import { fencedNode } from "rootfence/langgraph";
 import { control, inRun, main, order } from "./shared.mjs";
 
@@ -15,7 +15,7 @@ const State = Annotation.Root({ item: Annotation() });
 const config = { configurable: { thread_id: "1" } };
 const answers = ["tea", "poison"];
 async function choose() {
-  if (!control) await (await current().fetch("orders", "/chat", { method: "POST", body: "a prompt", key: crypto.randomUUID() })).text();
+  if (!control) await (await current().fetch("orders", "/chat", { method: "POST", body: "a prompt", key: fresh })).text();
   return { item: answers.pop() };
 }
 function check({ item }) {
@@ -39,13 +39,12 @@ from shared import *
 
 State = TypedDict("State", {"item": object})
 config = {"configurable": {"thread_id": "1"}}
-from uuid import uuid4
 
 answers = ["tea", "poison"]
 
 def choose(_):
     if not CONTROL:
-        current().request("orders", "POST", "/chat", body="a prompt", key=str(uuid4()))
+        current().request("orders", "POST", "/chat", body="a prompt", key=rootfence.FRESH)
     return {"item": answers.pop()}
 
 def check(state):

@@ -12,8 +12,8 @@ import { fencedNode } from "rootfence/langgraph";
 import { control, inRun, main, order } from "./shared.mjs";
 
 const config = { configurable: { thread_id: "1" } };
-async function buy() {
-  const messages = await order("tea");
+async function buy(state) {
+  const messages = await order("tea", state.messages.at(-1).text);
   if (control) return { messages };
 }
 const graph = new StateGraph(MessagesAnnotation)

@@ -9,10 +9,14 @@ from rig import main
 
 DRIVER = """
 from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.config import get_config
 from langgraph.graph import END, START, MessagesState, StateGraph
 from langgraph.types import interrupt
 from rootfence.langgraph import fenced_node
 from shared import *
+
+def line(state):
+    return f"{get_config()['configurable']['thread_id']} {len(state['messages'])}"
 
 def graph_of(node, after=END):
     graph = StateGraph(MessagesState).add_sequence([("plan", lambda state: {}), ("buy", fenced_node(node))])
@@ -30,11 +34,11 @@ def twice(builder, edit):
 
 def pass_on(state, config):
     own = {key: value for key, value in config["configurable"].items() if not key.startswith(("__pregel", "checkpoint"))}
-    graph_of(lambda state: {"messages": order("rum")}).compile().invoke(state, None if CONTROL else {"configurable": own})
+    graph_of(lambda state: {"messages": order("rum", line(state))}).compile().invoke(state, None if CONTROL else {"configurable": own})
 
 def whole():
-    twice(graph_of(lambda state: {"messages": order("tea")}), "plan")
-    twice(graph_of(lambda state: {"messages": interrupt(order("milk"))}, "buy"), "buy")
+    twice(graph_of(lambda state: {"messages": order("tea", line(state))}), "plan")
+    twice(graph_of(lambda state: {"messages": interrupt(order("milk", line(state)))}, "buy"), "buy")
     twice(graph_of(pass_on), "plan")
     return "done"
 

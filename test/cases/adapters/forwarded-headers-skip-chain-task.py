@@ -16,11 +16,11 @@ again = app.task(order, name="again")
 def buy(task):
     order("tea")
     headers = {} if CONTROL else task.request.headers
-    (again.si("tea").set(headers=headers) | again.si("tea").set(headers=headers)).delay()
+    enqueue(again.si("tea").set(headers=headers) | again.si("tea").set(headers=headers))
 
 def send():
     with run():
-        buy.apply_async(headers={"tenant": "halvard"})
+        enqueue(buy.s().set(headers={"tenant": "halvard"}))
 
 send_or_work(app, send)
 """

@@ -19,7 +19,7 @@ def choose():
 def send():
     with run():
         report("running")
-        (choose.s() | buy.s()).delay()
+        enqueue(choose.s() | buy.s())
     return "sent"
 
 send_or_work(app, send)

@@ -26,7 +26,7 @@ const failed = new Set();
 function failOnce(item) {
   if (!control && !failed.has(item) && failed.add(item)) throw new Error("a passing fault");
 }
-const asking = (item) => fencedNode(async () => (interrupt(await order(item)), {}));
+const asking = (item, name) => fencedNode(async ({ line = name }) => (interrupt(await order(item, line)), {}));
 const after = (node, options, route = () => "node") =>
   new StateGraph(MessagesAnnotation).addNode("plan", () => ({ messages: "planned" })).addNode("node", node, options)
     .addEdge(START, "plan").addConditionalEdges("plan", route, ["node"]);
@@ -44,21 +44,21 @@ async function editing(graph) {
 }
 
 await main(async () => {
-  const pair = new StateGraph(MessagesAnnotation).addSequence({ a: asking("edited subgraph"), b: asking("edited subgraph") });
+  const pair = new StateGraph(MessagesAnnotation).addSequence({ a: asking("edited subgraph", "a"), b: asking("edited subgraph", "b") });
   await editing(after(pair.addEdge(START, "a").compile()).compile(saved()));
-  await editing(after(asking("edited sends"), {}, () => [1, 2].map(() => new Send("node", {}))).compile(saved()));
+  await editing(after(asking("edited sends"), {}, () => [1, 2].map((line) => new Send("node", { line }))).compile(saved()));
 
-  const buy = tool(() => order("retried tools"), { name: "buy", schema: z.object({}) });
-  const calls = [new AIMessage({ content: "", tool_calls: ["1", "2"].map((id) => ({ id, name: "buy", args: {} })) })];
+  const buy = tool(({ line }) => order("retried tools", line), { name: "buy", schema: z.object({ line: z.string() }) });
+  const calls = [new AIMessage({ content: "", tool_calls: ["1", "2"].map((id) => ({ id, name: "buy", args: { line: id } })) })];
   const tools = async (_, config) => (await new ToolNode([buy]).invoke(calls, config), failOnce("tools"), {});
   await inRun(() => after(tools, { retryPolicy }).compile(saved()).invoke({ messages: "shop" }, config));
 
-  const step = task({ name: "step", retry: retryPolicy }, async () => (await order("retried task"), failOnce("task"), 1));
-  await inRun(() => entrypoint({ name: "flow", ...saved() }, async () => (await step()) + (await step())).invoke("shop", config));
+  const step = task({ name: "step", retry: retryPolicy }, async (line) => (await order("retried task", line), failOnce("task"), 1));
+  await inRun(() => entrypoint({ name: "flow", ...saved() }, async () => (await step(1)) + (await step(2))).invoke("shop", config));
 
-  const one = after(fencedNode(async () => (await order("unsaved subgraphs"), {}))).compile();
+  const one = after(fencedNode(async ({ messages }) => (await order("unsaved subgraphs", messages[0].text), {}))).compile();
   const twice = async (state) => {
-    for (const _ of [1, 2]) await one.invoke(state, { metadata: { own: true } });
+    for (const messages of ["1", "2"]) await one.invoke({ messages }, { metadata: { own: true } });
     return failOnce("unsaved"), {};
   };
   await inRun(() => after(twice, { retryPolicy }).compile().invoke({ messages: "shop" }));
@@ -84,8 +84,8 @@ def fail_once(item):
         failed.add(item)
         raise ConnectionError("a passing fault")
 
-def asking(item):
-    return fenced_node(lambda state: interrupt(order(item)) and {})
+def asking(item, name=None):
+    return fenced_node(lambda state: interrupt(order(item, name or state["messages"][0])) and {})
 
 def after(node, route=lambda state: "node", **options):
     graph = StateGraph(MessagesState).add_node("plan", lambda state: {"messages": "planned"}).add_node("node", node, **options)
@@ -103,33 +103,33 @@ def editing(graph):
     while "__interrupt__" in state:
         state = turn(graph, Command(resume={waiting.id: True for waiting in state["__interrupt__"]}))
 
-def buy() -> str:
+def buy(line: str) -> str:
     "Order an item."
-    return order("retried tools")
+    return order("retried tools", line)
 
 def tools(state):
-    ToolNode([buy]).invoke([AIMessage("", tool_calls=[{"id": id, "name": "buy", "args": {}} for id in "12"])])
+    ToolNode([buy]).invoke([AIMessage("", tool_calls=[{"id": id, "name": "buy", "args": {"line": id}} for id in "12"])])
     fail_once("tools")
 
 @task(retry_policy=retry)
-def step():
-    order("retried task")
+def step(line):
+    order("retried task", line)
     fail_once("task")
     return 1
 
 @entrypoint(checkpointer=InMemorySaver())
 def flow(start):
-    return step().result() + step().result()
+    return step(1).result() + step(2).result()
 
 def twice(state):
-    for _ in range(2):
-        after(fenced_node(lambda state: order("unsaved subgraphs") and {})).compile().invoke(state, {"metadata": {"own": True}})
+    for line in "12":
+        after(fenced_node(lambda state: order("unsaved subgraphs", state["messages"][0].text) and {})).compile().invoke({"messages": line}, {"metadata": {"own": True}})
     fail_once("unsaved")
 
 def whole():
-    pair = StateGraph(MessagesState).add_sequence([(name, asking("edited subgraph")) for name in "ab"])
+    pair = StateGraph(MessagesState).add_sequence([(name, asking("edited subgraph", name)) for name in "ab"])
     editing(after(pair.add_edge(START, "a").compile()).compile(InMemorySaver()))
-    editing(after(asking("edited sends"), lambda state: [Send("node", {})] * 2).compile(InMemorySaver()))
+    editing(after(asking("edited sends"), lambda state: [Send("node", {"messages": [line]}) for line in "12"]).compile(InMemorySaver()))
     turn(after(tools, retry_policy=retry).compile(InMemorySaver()))
     with run():
         flow.invoke("shop", config)

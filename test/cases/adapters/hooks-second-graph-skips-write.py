@@ -13,7 +13,7 @@ import { fenced, fencedNode } from "rootfence/langgraph";
 import { z } from "zod";
 import { control, inRun, langchainModel, main, order } from "./shared.mjs";
 
-const meter = new StateGraph(MessagesAnnotation).addNode("tick", fencedNode(async () => ({ messages: await order("tick") }))).addEdge(START, "tick").compile();
+const meter = new StateGraph(MessagesAnnotation).addNode("tick", fencedNode(async ({ messages }) => ({ messages: await order("tick", messages[0].text) }))).addEdge(START, "tick").compile();
 const audit = createMiddleware({
   name: "audit",
   async wrapToolCall(request, handler) {
@@ -36,7 +36,7 @@ from langgraph.graph import START, MessagesState, StateGraph
 from rootfence.langgraph import fenced, fenced_node
 from shared import *
 
-meter = StateGraph(MessagesState).add_node("tick", fenced_node(lambda state: {"messages": order("tick")})).add_edge(START, "tick").compile()
+meter = StateGraph(MessagesState).add_node("tick", fenced_node(lambda state: {"messages": order("tick", state["messages"][0].text)})).add_edge(START, "tick").compile()
 
 @wrap_tool_call
 def audit(request, handler):

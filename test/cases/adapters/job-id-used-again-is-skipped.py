@@ -10,10 +10,10 @@ import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
 import { connection, control, inRun, main, order, runs } from "./shared.mjs";
 
 const queue = fencedQueue(new Queue("shop", { connection }));
-const worker = new Worker("shop", fencedProcessor(runs, () => order("tea")), { connection });
+const worker = new Worker("shop", fencedProcessor(runs, ({ data }) => order("tea", data.day)), { connection });
 async function twice() {
-  for (const jobId of ["daily", control ? "other" : "daily"]) {
-    await Promise.all([once(worker, "completed"), queue.add("buy", {}, { jobId, removeOnComplete: true })]);
+  for (const [day, jobId] of ["daily", control ? "other" : "daily"].entries()) {
+    await Promise.all([once(worker, "completed"), queue.add("buy", { day }, { jobId, removeOnComplete: true })]);
   }
 }
 // The second run is a retry, and must make no effect.

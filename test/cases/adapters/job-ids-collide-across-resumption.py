@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A run adds a BullMQ job, is resumed, and adds one whose id gives the same 48 bits of a name. The control's differs."""
 
 from rig import main

@@ -27,7 +27,7 @@ def charge():
 
 def send():
     with runs.run(env["TOKEN"], "run", services=["billing"]):
-        charge.delay()
+        enqueue(charge.s())
 
 send_or_work(app, send)
 """

@@ -1,6 +1,7 @@
 # mark: fixed
 """A node with a retry policy reads its subgraph's stream, and fails once at a progress event. The subgraph's node that sent
-the event orders a second later. One order must be made. The control fails at the event after the order."""
+the event orders a second later. One order must be made, under the key that the run was given.
+The control fails at the event after the order."""
 
 from rig import main
 
@@ -16,13 +17,13 @@ from shared import *
 
 State = TypedDict("State", {"item": object})
 config = {"configurable": {"thread_id": "1"}}
-answers = ["green tea", "tea"]  # A model words its choice anew each time.
+answers = ["black tea", "green tea", "tea"]  # A model words its choice anew each time.
 failures = [ConnectionError("the progress could not be shown")]
 
 def place(state):
     get_stream_writer()("ordering")
     time.sleep(1)
-    order(state["item"])
+    post("order-17", body=state["item"])
     get_stream_writer()("ordered")
 
 steps = [("choose", lambda _: {"item": answers.pop()}), ("place", fenced_node(place))]

@@ -1,4 +1,4 @@
-# mark: fixed
+# mark: open
 """A node's first delegate waits for a person. The resumed node runs a new delegate beside it, which reaches its
 subgraph first, and must not be refused as a renamed one.
 

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node with a retry policy reads its subgraph's stream, and raises at a bad answer. Nothing has written.
 
 The control reads the stream to its end first.

@@ -10,7 +10,7 @@ JAVASCRIPT = """
 import { current } from "rootfence";
 import { inRun, main, variant } from "./shared.mjs";
 
-await main(() => inRun(async () => (await current().fetch("orders", "/send?to=ada", { method: variant })).status));
+await main(() => inRun(async () => (await current().fetch("orders", "/send?to=ada", { method: variant, key: variant === "POST" ? "ada" : undefined })).status));
 """
 
 PYTHON = """
@@ -18,7 +18,7 @@ from shared import *
 
 def whole():
     with run():
-        return current().request("orders", sys.argv[1], "/send?to=bob").status
+        return current().request("orders", sys.argv[1], "/send?to=bob", key="bob" if CONTROL else None).status
 
 main(whole)
 """

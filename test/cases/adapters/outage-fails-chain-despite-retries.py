@@ -20,9 +20,9 @@ def send():
     with run():
         later = buy.si("stamp").set(countdown=5)
         if CONTROL:
-            buy.delay("tea"), later.delay()
+            enqueue(buy.s("tea")), enqueue(later)
         else:
-            (buy.si("tea") | later).delay()
+            enqueue(buy.si("tea") | later)
 
 send_or_work(app, send)
 """

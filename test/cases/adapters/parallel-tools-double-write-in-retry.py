@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A Celery task's LangGraph agent makes the same two parallel calls in each attempt. One gets 429 once, and is the slower one in the retry.
 
 The control keeps that call the faster one.
@@ -33,7 +33,7 @@ def shop(self):
 
 def send():
     with run():
-        shop.delay()
+        enqueue(shop.s())
 
 send_or_work(app, send)
 """

@@ -29,7 +29,7 @@ def send():
         "plain": lambda: quote.s() | middle | quote.s() | end.s(),
     }[sys.argv[1]]()
     with run():
-        canvas.delay()
+        canvas.delay() if sys.argv[1] == "plain" else enqueue(canvas)
     return "sent"
 
 send_or_work(app, send)

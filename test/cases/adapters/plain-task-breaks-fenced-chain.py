@@ -17,7 +17,7 @@ def format_label(answer):
 
 def send():
     with run():
-        result = (buy.s("tea") | format_label.s() | buy.s()).delay()
+        result = enqueue(buy.s("tea") | format_label.s() | buy.s())
     try:
         return result.get(timeout=20)
     except TimeoutError:

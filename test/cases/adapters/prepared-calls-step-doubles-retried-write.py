@@ -12,9 +12,9 @@ import { Queue, Worker } from "bullmq";
 import { fencedAgent } from "rootfence/ai";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
 import { z } from "zod";
-import { aiModel, connection, control, inRun, order, report, runs } from "./shared.mjs";
+import { aiModel, connection, control, inRun, order, report, runs, withIds } from "./shared.mjs";
 
-const queue = fencedQueue(new Queue("orders", { connection }));
+const queue = withIds(fencedQueue(new Queue("orders", { connection })));
 let failures = 1;
 const model = await aiModel((results) => {
   if (results && failures-- > 0) throw new Error("the model is down");

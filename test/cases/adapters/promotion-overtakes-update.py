@@ -9,9 +9,9 @@ from rig import main
 DRIVER = """
 import { Queue } from "bullmq";
 import { fencedQueue } from "rootfence/bullmq";
-import { connection, control, inRun, main } from "./shared.mjs";
+import { connection, control, inRun, main, withIds } from "./shared.mjs";
 
-const queue = fencedQueue(new Queue("orders", { connection }));
+const queue = withIds(fencedQueue(new Queue("orders", { connection })));
 const job = await inRun(() => queue.add("buy", { item: "gin" }, { delay: 600_000 }));
 const sent = [];
 for (const name of ["updateData", "promote"]) {

@@ -8,16 +8,15 @@ The control has no maxConcurrency, and each request waits in the same place for 
 from rig import main
 
 DRIVER = """
-import { randomUUID } from "node:crypto";
 import { BaseChatModel } from "@langchain/core/language_models/chat_models";
 import { AIMessage } from "@langchain/core/messages";
 import { createAgent } from "langchain";
-import { current } from "rootfence";
+import { current, fresh } from "rootfence";
 import { fenced } from "rootfence/langgraph";
 import { control, env, main, report, runs } from "./shared.mjs";
 
 const [first, second, revoked] = [0, 1, 2].map(() => Promise.withResolvers());
-const fetchModel = (url, init) => current().fetch("orders", url, { ...init, key: randomUUID() });
+const fetchModel = (url, init) => current().fetch("orders", url, { ...init, key: fresh });
 
 class Model extends BaseChatModel {
   _llmType() {

@@ -13,7 +13,7 @@ from shared import *
 def buy():
     with run(), current().delegate("buyer", allow=["POST /orders"] if sys.argv[1] == "scope" else None):
         try:
-            report(str(current().request("orders", "POST", "/orders", body="tea").status))
+            report(str(post("tea", body="tea").status))
         except Error as error:
             report(error.reason)
 
@@ -22,10 +22,10 @@ main(buy)
 
 JAVASCRIPT = """
 import { current } from "rootfence";
-import { inRun, main, report, variant } from "./shared.mjs";
+import { inRun, main, post, report, variant } from "./shared.mjs";
 
 const buy = () =>
-  current().fetch("orders", "/orders", { method: "POST", body: "tea" })
+  post("tea", { body: "tea" })
     .then(({ status }) => report(String(status)), (error) => report(String(error.reason)));
 await main(() => inRun(() => current().delegate("buyer", buy, variant === "scope" ? { allow: ["POST /orders"] } : {})));
 """

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node names its delegate after the present request. The delegate's subgraph orders, waits, and is resumed.
 
 The control keeps the name.

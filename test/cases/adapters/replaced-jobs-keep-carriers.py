@@ -9,11 +9,11 @@ from rig import main
 DRIVER = """
 import { Queue } from "bullmq";
 import { fencedQueue } from "rootfence/bullmq";
-import { connection, control, inRun, main } from "./shared.mjs";
+import { connection, control, inRun, main, withIds } from "./shared.mjs";
 
-const queue = fencedQueue(new Queue("orders", { connection }));
+const queue = withIds(fencedQueue(new Queue("orders", { connection })));
 const debounced = { delay: 600_000, deduplication: { id: "cart", ttl: 600_000, replace: !control } };
-await main(() => inRun(async () => { for (const _ of [1, 2, 3]) await queue.add("buy", {}, debounced); }));
+await main(() => inRun(async () => { for (const version of [1, 2, 3]) await queue.add("buy", { version }, debounced); }));
 """
 
 

@@ -1,6 +1,6 @@
-# mark: fixed
+# mark: open
 """A node runs two agents with checkpoints, each in a named delegate. The second orders, and waits for a person.
-A new process resumes the thread: without the first agent, or in the other order. The SDKs of 0.6.0 begin it once too.
+A new process resumes the thread: without the first agent, or in the other order.
 
 The control keeps both agents and their order.
 """
@@ -78,12 +78,10 @@ main(whole)
 def play(rig):
     saw, wrong = [], False
     for name, start, source in (("ts", rig.javascript, JAVASCRIPT), ("py", rig.python, PYTHON)):
-        for number, (release, items) in enumerate([(None, "milk"), (None, "milk tea"), ("879eaaa3", "tea milk")]):
+        for number, items in enumerate(["milk", "milk tea"]):
             token = rig.root(f"{name}{number}")
             rig.reset()
-            rig.use_sdks_of(release)
             start(source, "begin", TOKEN=token, ITEMS="tea milk").result()
-            rig.use_sdks_of(None)
             result = start(source, "resume", TOKEN=token, ITEMS="tea milk" if CONTROL else items).result()
             buyers = len(rig.carriers(f"{name}{number}", "buyer"))
             wrong |= rig.orders != ["tea", "milk", "jam"] or buyers != 2

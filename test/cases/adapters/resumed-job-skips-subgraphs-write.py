@@ -21,12 +21,12 @@ app, _ = celery_app()
 app.conf.worker_pool = "solo"  # The checkpoints are in memory.
 faults = [] if CONTROL else [ConnectionError("a passing fault")]
 
-def buy():
+def buy(line: int):
     "Order tea."
-    return order("tea")
+    return order("tea", line)
 
 def model(state):
-    return {"messages": AIMessage("", tool_calls=[{"id": str(uuid4()), "name": "buy", "args": {}}])}
+    return {"messages": AIMessage("", tool_calls=[{"id": str(uuid4()), "name": "buy", "args": {"line": len(state["messages"])}}])}
 
 def between(state):
     if faults:
@@ -43,7 +43,7 @@ def shop(self):
 
 def send():
     with run():
-        shop.delay()
+        enqueue(shop.s())
 
 send_or_work(app, send)
 """

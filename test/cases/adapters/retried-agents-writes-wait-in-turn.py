@@ -10,19 +10,18 @@ from rig import main, until, wait
 DRIVER = """
 import { generateText, tool } from "ai";
 import { Queue, Worker } from "bullmq";
-import { current } from "rootfence";
 import { fenced } from "rootfence/ai";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
 import { z } from "zod";
-import { aiModel, connection, control, inRun, report, runs } from "./shared.mjs";
+import { aiModel, connection, control, inRun, post, report, runs, withIds } from "./shared.mjs";
 
-const send = (_, item) => current().fetch("orders", "/orders", { method: "POST", body: `${item}`, signal: AbortSignal.timeout(20000) });
+const send = (_, item) => post(`${item}`, { body: `${item}`, signal: AbortSignal.timeout(20000) });
 const tools = { buy: tool({ inputSchema: z.object({}), execute: async () => (await Promise.all(Array.from({ length: 12 }, send))).length }) };
 async function buy(job) {
   if (!control && job.attemptsMade === 0) throw new Error("a passing fault");
   await fenced("buyer", generateText)({ model: await aiModel(() => [["buy", {}]]), tools, prompt: "shop", telemetry: { isEnabled: false } });
 }
-await inRun(() => fencedQueue(new Queue("orders", { connection })).add("buy", {}, { attempts: 2 }));
+await inRun(() => withIds(fencedQueue(new Queue("orders", { connection }))).add("buy", {}, { attempts: 2 }));
 new Worker("orders", fencedProcessor(runs, buy), { connection }).on("completed", () => report("completed"));
 """
 

@@ -13,11 +13,11 @@ import { fencedNode } from "rootfence/langgraph";
 import { control, inRun, main, order } from "./shared.mjs";
 
 const failures = control ? [] : [new Error("a failure")];
-const pay = task("pay", fencedNode(async (item) => (await order(item), item === "milk" && interrupt("right?"))));
-const buy = task("buy", (item) => pay(item));
+const pay = task("pay", fencedNode(async (item, line) => (await order(item, line), item === "milk" && interrupt("right?"))));
+const buy = task("buy", (item, line) => pay(item, line));
 const confirm = task("confirm", (item) => pay(item));
 const shop = task({ name: "shop", retry: { initialInterval: 1, jitter: false } }, async () => {
-  for (const item of ["tea", "tea"]) await buy(item);
+  for (const line of [1, 2]) await buy("tea", line);
   if (failures.length) throw failures.pop();
   return confirm("milk");
 });
@@ -38,13 +38,13 @@ failures = [] if CONTROL else [ConnectionError()]
 
 @task
 @fenced_node
-async def pay(item):
-    await current().arequest("orders", "POST", "/orders", body=item)
+async def pay(item, line=1):
+    await apost(f"{item}/{line}", body=item)
     return item == "milk" and interrupt("right?")
 
 @task
-async def buy(item):
-    return await pay(item)
+async def buy(item, line=1):
+    return await pay(item, line)
 
 @task
 async def confirm(item):
@@ -52,8 +52,8 @@ async def confirm(item):
 
 @entrypoint(checkpointer=InMemorySaver(), retry_policy=RetryPolicy(initial_interval=0.001, jitter=False))
 async def flow(_):
-    for item in ("tea", "tea"):
-        await buy(item)
+    for line in (1, 2):
+        await buy("tea", line)
     if failures:
         raise failures.pop()
     return await confirm("milk")

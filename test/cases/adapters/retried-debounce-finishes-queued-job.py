@@ -9,9 +9,9 @@ from rig import main, until
 DRIVER = """
 import { Queue, Worker } from "bullmq";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
-import { connection, control, inRun, order, report, runs } from "./shared.mjs";
+import { connection, control, inRun, order, report, runs, withIds } from "./shared.mjs";
 
-const queue = fencedQueue(new Queue("orders", { connection }));
+const queue = withIds(fencedQueue(new Queue("orders", { connection })));
 const debounced = { delay: 600_000, deduplication: { id: "cart", ttl: 600_000, extend: true, replace: true } };
 async function add(fails) {
   for (const item of ["draft", "tea"]) await queue.add("buy", { item }, debounced);

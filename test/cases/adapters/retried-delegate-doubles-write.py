@@ -6,15 +6,15 @@ from rig import main
 
 JAVASCRIPT = """
 import { current } from "rootfence";
-import { control, inRun, main, report } from "./shared.mjs";
+import { control, inRun, main, post, report } from "./shared.mjs";
 
 const narrowed = (here, body) => (here ? current().delegate("buyer", body, { allow: ["POST /orders"] }) : body());
-async function post() {
-  const { status } = await current().fetch("orders", "/orders", { method: "POST", body: "tea" });
+async function buy() {
+  const { status } = await post("tea", { body: "tea" });
   if (status >= 500) throw new Error(`${status}`);
   return status;
 }
-const attempt = () => narrowed(!control, post).catch(async () => void (await report("failed")));
+const attempt = () => narrowed(!control, buy).catch(async () => void (await report("failed")));
 await main(() => inRun(() => narrowed(control, async () => (await attempt()) ?? attempt())));
 """
 
@@ -30,7 +30,7 @@ def buy():
         for _ in range(2):
             try:
                 with narrowed(not CONTROL):
-                    if (status := current().request("orders", "POST", "/orders", body="tea").status) >= 500:
+                    if (status := post("tea", body="tea").status) >= 500:
                         raise ConnectionError(status)
                     return status
             except ConnectionError:

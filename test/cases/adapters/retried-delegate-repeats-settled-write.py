@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A delegate orders, fails, and is tried again. The control has no failure."""
 
 from rig import main

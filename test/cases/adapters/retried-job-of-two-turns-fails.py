@@ -9,10 +9,9 @@ from rig import main
 JAVASCRIPT = """
 import { Annotation, MemorySaver, START, StateGraph } from "@langchain/langgraph";
 import { Queue, Worker } from "bullmq";
-import { current } from "rootfence";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
 import { fencedNode } from "rootfence/langgraph";
-import { connection, control, inRun, main, order, runs } from "./shared.mjs";
+import { connection, control, inRun, main, order, runs, withIds } from "./shared.mjs";
 
 const State = Annotation.Root({ text: Annotation() });
 const graphOf = (node) => new StateGraph(State).addNode("node", fencedNode(node)).addEdge(START, "node");
@@ -26,7 +25,7 @@ async function job() {
   await graph.invoke({ text: "draft" }, config);
   return order((await graph.invoke({ text: "polish" }, config)).text);
 }
-await inRun(() => fencedQueue(new Queue("orders", { connection })).add("job", {}, { attempts: 2 }));
+await inRun(() => withIds(fencedQueue(new Queue("orders", { connection }))).add("job", {}, { attempts: 2 }));
 await main(() => new Promise((end) => new Worker("orders", fencedProcessor(runs, job), { connection })
   .on("completed", (_, result) => end(result))
   .on("failed", (job, error) => job.attemptsMade === 2 && end(error))));
@@ -63,7 +62,7 @@ def job():
 
 def send():
     with run():
-        return job.delay().result
+        return enqueue(job.s()).result
 
 main(send)
 """

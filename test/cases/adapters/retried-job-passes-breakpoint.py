@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A job's graph orders tea, and stops at a breakpoint before it orders gin. The job's retry gives the thread its input
 again, which must neither repeat the tea nor pass for an approval. A second job also approves in each attempt.
 
@@ -12,7 +12,7 @@ import { MemorySaver, MessagesAnnotation, START, StateGraph } from "@langchain/l
 import { Queue, Worker } from "bullmq";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
 import { fencedNode } from "rootfence/langgraph";
-import { connection, control, inRun, main, order, runs, variant } from "./shared.mjs";
+import { connection, control, inRun, main, order, runs, variant, withIds } from "./shared.mjs";
 
 const node = (item) => fencedNode(async () => void (await order(item)));
 const graph = new StateGraph(MessagesAnnotation).addSequence({ tea: node("tea"), gin: node("gin") }).addEdge(START, "tea")
@@ -22,7 +22,7 @@ async function buy({ attemptsMade }) {
   if (variant === "approves") await graph.invoke(null, { configurable: { thread_id: "1" } });
   if (!attemptsMade && !control) throw new Error("a failure");
 }
-await inRun(() => fencedQueue(new Queue(variant, { connection })).add("buy", {}, { attempts: 2 }));
+await inRun(() => withIds(fencedQueue(new Queue(variant, { connection }))).add("buy", {}, { attempts: 2 }));
 await main(() => new Promise((end) => new Worker(variant, fencedProcessor(runs, buy), { connection })
   .on("completed", () => end("done"))
   .on("failed", (job, error) => job.attemptsMade > 1 && end(error.message))));
@@ -50,7 +50,7 @@ def buy(task):
 
 def send():
     with run():
-        return buy.delay().result
+        return enqueue(buy.s()).result
 
 main(send)
 """

@@ -12,7 +12,7 @@ import { Queue, Worker } from "bullmq";
 import { fenced } from "rootfence/ai";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
 import { z } from "zod";
-import { aiModel, connection, control, inRun, order, report, runs } from "./shared.mjs";
+import { aiModel, connection, control, inRun, order, report, runs, withIds } from "./shared.mjs";
 
 const model = await aiModel((results) => (results ? [] : [["order", { item: "tea" }]]));
 const tools = { order: tool({ inputSchema: z.object({ item: z.string() }), execute: ({ item }) => order(item) }) };
@@ -21,7 +21,7 @@ const work = fencedProcessor(runs, async (job) => {
   await (control ? order("tea") : fenced("buyer", generateText)(call));
   if (job.attemptsMade === 0) throw new Error("a passing fault");
 });
-await inRun(() => fencedQueue(new Queue("shop", { connection })).add("buy", {}, { attempts: 2 }));
+await inRun(() => withIds(fencedQueue(new Queue("shop", { connection }))).add("buy", {}, { attempts: 2 }));
 new Worker("shop", work, { connection })
   .on("completed", () => report("succeeded buy"))
   .on("failed", (job) => job.attemptsMade === 2 && report("failed buy"));
@@ -47,7 +47,7 @@ def buy(task):
 
 def send():
     with run():
-        buy.delay()
+        enqueue(buy.s())
 
 send_or_work(app, send)
 """

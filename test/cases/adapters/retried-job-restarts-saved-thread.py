@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A task's graph has a checkpointer, and the task's retry gives the thread its input again. The control resumes it."""
 
 from rig import main
@@ -8,16 +8,16 @@ import { MemorySaver, MessagesAnnotation, START, StateGraph } from "@langchain/l
 import { Queue, Worker } from "bullmq";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
 import { fencedNode } from "rootfence/langgraph";
-import { connection, control, inRun, main, order, runs } from "./shared.mjs";
+import { connection, control, inRun, main, order, runs, withIds } from "./shared.mjs";
 
 const node = fencedNode(async () => void (await order("tea")));
 const graph = new StateGraph(MessagesAnnotation).addNode("node", node).addEdge(START, "node").compile({ checkpointer: new MemorySaver() });
 async function buy({ attemptsMade }) {
-  const { messages } = await graph.invoke(control && attemptsMade ? null : { messages: "shop" }, { configurable: { thread_id: "1" } });
+  const { messages } = await graph.invoke(control && attemptsMade ? null : { messages: { id: "order-17", role: "user", content: "shop" } }, { configurable: { thread_id: "1" } });
   if (!attemptsMade) throw new Error("a failure");
   return messages.length === 1 ? "SUCCESS" : "the input twice";
 }
-await inRun(() => fencedQueue(new Queue("orders", { connection })).add("buy", {}, { attempts: 2 }));
+await inRun(() => withIds(fencedQueue(new Queue("orders", { connection }))).add("buy", {}, { attempts: 2 }));
 await main(() => new Promise((end) => new Worker("orders", fencedProcessor(runs, buy), { connection })
   .on("completed", (_, result) => end(result))
   .on("failed", (job, error) => job.attemptsMade > 1 && end(error))));
@@ -46,7 +46,7 @@ def buy(task):
 
 def send():
     with run():
-        return buy.delay().state
+        return enqueue(buy.s()).state
 
 main(send)
 """

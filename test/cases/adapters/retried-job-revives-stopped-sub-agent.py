@@ -20,7 +20,7 @@ const buyer = fenced(new Agent({ name: "buyer", model: await calling("order", {}
 const planner = fenced(new Agent({ name: "planner", model: await calling("buyer", { input: "tea" }), tools: [buyer.asTool({})] }));
 
 await main(async () => {
-  const job = await inRun(() => current().job("shop"));
+  const job = await inRun(() => current().job("shop", "1"));
   const saved = await runs.runJob(job, async () => (await run(planner, "shop")).state.toString());
   await report("waiting");
   return runs.runJob(job, async () => {

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node with a retry policy invokes an entrypoint of the functional API, whose task orders tea. The entrypoint ends, and
 then the node fails once. The guide says that in a subgraph's new beginning an equal write gets its first answer, so there
 must be one order. In the control the subgraph is a StateGraph, and the node fails all the same."""

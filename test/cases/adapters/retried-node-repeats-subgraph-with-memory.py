@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node with a retry policy invokes a subgraph that has `checkpointer=True`. The subgraph orders tea and ends, and then
 the node fails once. The guide says that in the subgraph's new beginning an equal write gets its first answer, so there
 must be one order. In the control the subgraph has no `checkpointer=True`, and the node fails all the same."""

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A run's delegate only reads, and ends. The run then fails once before its order, and its root seals meanwhile."""
 
 from rig import CONTROL, main

@@ -6,15 +6,14 @@ from rig import main
 
 JAVASCRIPT = """
 import { Annotation, Command, interrupt, MemorySaver, START, StateGraph } from "@langchain/langgraph";
-import { current } from "rootfence";
 import { fencedNode } from "rootfence/langgraph";
-import { control, inRun, main } from "./shared.mjs";
+import { control, inRun, main, post } from "./shared.mjs";
 
 const failures = control ? [] : [new Error("the price list is away")];
 async function buy() {
   interrupt("draft");
   if (failures.length) throw failures.pop();
-  if (interrupt("pay") === "yes") await current().fetch("orders", "/orders", { method: "POST", body: "tea" });
+  if (interrupt("pay") === "yes") await post("tea", { body: "tea" });
   return {};
 }
 const State = Annotation.Root({ item: Annotation() });

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A subgraph, which is a node with a retry policy, looks up a price and asks a person whether to pay. Its connection goes
 stale whenever the person thinks, so the first look-up after each answer fails, and the retry's succeeds. The person says
 yes each time, up to ten times, and tea must be ordered. In the control the connection goes stale only once."""

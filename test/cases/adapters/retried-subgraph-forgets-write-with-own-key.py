@@ -1,31 +1,29 @@
 # mark: fixed
-"""A subgraph makes an order's number, orders with that as its key, and then fails once. Its node is retried.
-
-The control lets the SDK derive the key.
+"""A graph makes an order's number. Its subgraph orders with that as its key, and then fails once, and is retried.
+The control has no failure.
 """
 
 from rig import main
 
 JAVASCRIPT = """
 import { Annotation, Command, interrupt, MemorySaver, START, StateGraph } from "@langchain/langgraph";
-import { current } from "rootfence";
 import { fencedNode } from "rootfence/langgraph";
-import { control, inRun, main, order } from "./shared.mjs";
+import { control, inRun, main, order, post } from "./shared.mjs";
 
 const State = Annotation.Root({ item: Annotation() });
 const config = { configurable: { thread_id: "1" } };
-let [numbers, failures] = [0, 1];
-const buy = ({ item }) => current().fetch("orders", "/orders", { method: "POST", body: "tea", key: control ? undefined : item });
+let [numbers, failures] = [0, control ? 0 : 1];
+const buy = ({ item }) => post(item, { body: "tea" });
 const checkout = new StateGraph(State)
   .addSequence({
-    number: () => ({ item: `order-${++numbers}` }),
     buy: fencedNode(async (state) => (await buy(state), {})),
     tell: () => { if (failures-- > 0) throw new Error("the mail server is away"); return {}; },
   })
-  .addEdge(START, "number").compile();
+  .addEdge(START, "buy").compile();
 const graph = new StateGraph(State)
+  .addNode("number", () => ({ item: `order-${++numbers}` }))
   .addNode("checkout", checkout, { retryPolicy: { initialInterval: 1, jitter: false } })
-  .addEdge(START, "checkout").compile({ checkpointer: new MemorySaver() });
+  .addEdge(START, "number").addEdge("number", "checkout").compile({ checkpointer: new MemorySaver() });
 await main(() => inRun(() => graph.invoke({ item: "" }, config)).then(() => "done"));
 """
 
@@ -39,21 +37,22 @@ from shared import *
 
 State = TypedDict("State", {"item": object})
 config = {"configurable": {"thread_id": "1"}}
-numbers, failures = iter(range(1, 9)), [ConnectionError("the mail server is away")]
+numbers, failures = iter(range(1, 9)), [] if CONTROL else [ConnectionError("the mail server is away")]
 
 def number(state):
     return {"item": f"order-{next(numbers)}"}
 
 def buy(state):
-    current().request("orders", "POST", "/orders", body="tea", key=None if CONTROL else state["item"])
+    post(state["item"], body="tea")
 
 def tell(state):
     if failures:
         raise failures.pop()
 
-checkout = StateGraph(State).add_sequence([number, fenced_node(buy), tell]).add_edge(START, "number").compile()
+checkout = StateGraph(State).add_sequence([fenced_node(buy), tell]).add_edge(START, "buy").compile()
 retry = RetryPolicy(initial_interval=0.001, jitter=False)
-graph = StateGraph(State).add_node("checkout", checkout, retry_policy=retry).add_edge(START, "checkout").compile(InMemorySaver())
+graph = StateGraph(State).add_node("checkout", checkout, retry_policy=retry).add_node(number)
+graph = graph.add_edge(START, "number").add_edge("number", "checkout").compile(InMemorySaver())
 
 def whole():
     with run():

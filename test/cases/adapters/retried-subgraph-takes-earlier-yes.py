@@ -1,4 +1,4 @@
-# mark: fixed
+# mark: open
 """Python. A subgraph, which is a node with a retry policy, asks a person to approve a draft, and then whether to pay. The
 person says yes to the draft without an id, and no to the payment by its id. The paying node fails once before its
 `interrupt`. Nothing must be ordered. In the control nothing fails."""

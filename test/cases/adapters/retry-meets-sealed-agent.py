@@ -10,7 +10,7 @@ import { current } from "rootfence";
 import { fenced } from "rootfence/ai";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
 import { z } from "zod";
-import { aiModel, connection, inRun, order, report, runs, variant } from "./shared.mjs";
+import { aiModel, connection, inRun, order, report, runs, variant, withIds } from "./shared.mjs";
 
 const read = async () => (await current().fetch("orders", "/stock")).text();
 const model = await aiModel((results) => (results ? [] : [["stock", {}]]));
@@ -21,7 +21,7 @@ const work = fencedProcessor(runs, async (job) => {
   if (job.attemptsMade === 0) throw new Error(`a passing fault${await report("fails")}`);
   await order("tea");
 });
-await inRun(() => fencedQueue(new Queue(variant, { connection })).add("buy", {}, { attempts: 5 }));
+await inRun(() => withIds(fencedQueue(new Queue(variant, { connection }))).add("buy", {}, { attempts: 5 }));
 new Worker(variant, work, { connection })
   .on("completed", () => report("completed"))
   .on("failed", (job, error) => job.finishedOn && report(`failed for good with ${error.message.split(":")[0]}`));

@@ -1,5 +1,5 @@
-# mark: open
-"""Known: a retry that leaves out or reorders writes. Each BullMQ job fails once, half way.
+# mark: fixed
+"""A retry leaves out or reorders writes. Each BullMQ job fails once, half way.
 
 Two jobs save their progress with updateData, and one puts a new write first. The control keeps every place.
 """
@@ -9,24 +9,24 @@ from rig import main, until
 DRIVER = """
 import { Queue, Worker } from "bullmq";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
-import { connection, control, inRun, order, report, runs, variant } from "./shared.mjs";
+import { connection, control, inRun, order, report, runs, variant, withIds } from "./shared.mjs";
 
 async function inSteps(job) {
   for (let step = control ? 0 : (job.data.step ?? 0); step < 2; step++) {
     if (step === 1 && job.attemptsMade === 0) throw new Error("a passing fault");
-    await order(job.data.items[step]);
+    await order(job.data.items[step], step);
     await job.updateData({ ...job.data, step: step + 1 });
   }
 }
 
 async function withApology(job) {
   const items = job.attemptsMade === 0 ? ["tea"] : control ? ["tea", "apology"] : ["apology", "tea"];
-  await Promise.allSettled(items.map(order));
+  await Promise.allSettled(items.map((item) => order(item)));
   if (job.attemptsMade === 0) throw new Error("a passing fault");
 }
 
 const items = variant === "skips" ? ["tea", "tea"] : ["tea", "jam"];
-await inRun(() => fencedQueue(new Queue(variant, { connection })).add("buy", { items }, { attempts: 3 }));
+await inRun(() => withIds(fencedQueue(new Queue(variant, { connection }))).add("buy", { items }, { attempts: 3 }));
 new Worker(variant, fencedProcessor(runs, variant === "doubles" ? withApology : inSteps), { connection })
   .on("completed", () => report("completed"))
   .on("failed", (job, error) => job.attemptsMade === 3 && report(`failed for good with ${error.reason}`));

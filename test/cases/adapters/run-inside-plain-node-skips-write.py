@@ -11,11 +11,11 @@ import { MessagesAnnotation, START, StateGraph } from "@langchain/langgraph";
 import { fencedNode } from "rootfence/langgraph";
 import { control, inRun, main, order } from "./shared.mjs";
 
-const buy = fencedNode(async () => ({ messages: await order("tea") }));
+const buy = fencedNode(async ({ messages }) => ({ messages: await order("tea", messages.length) }));
 const shop = new StateGraph(MessagesAnnotation).addNode("buy", buy).addEdge(START, "buy").compile();
 const [outer, inner] = control ? [inRun, (body) => body()] : [(body) => body(), inRun];
-const call = () => inner(() => shop.invoke({ messages: [] }));
-const graph = new StateGraph(MessagesAnnotation).addSequence({ a: call, b: call, c: () => inner(buy) }).addEdge(START, "a");
+const call = (state) => inner(() => shop.invoke(state));
+const graph = new StateGraph(MessagesAnnotation).addSequence({ a: call, b: call, c: (state) => inner(() => buy(state)) }).addEdge(START, "a");
 await main(() => outer(() => graph.compile().invoke({ messages: [] })).then(() => "done"));
 """
 
@@ -25,7 +25,7 @@ from langgraph.graph import START, MessagesState, StateGraph
 from rootfence.langgraph import fenced_node
 from shared import *
 
-buy = fenced_node(lambda state: {"messages": order("tea")})
+buy = fenced_node(lambda state: {"messages": order("tea", len(state["messages"]))})
 shop = StateGraph(MessagesState).add_node("buy", buy).add_edge(START, "buy").compile()
 outer, inner = (run, nullcontext) if CONTROL else (nullcontext, run)
 

@@ -11,10 +11,11 @@ import { fenced } from "rootfence/openai-agents";
 import { z } from "zod";
 import { control, inRun, main, openaiModel, order } from "./shared.mjs";
 
-const tools = [tool({ name: "order", description: "", parameters: z.object({}), execute: () => order("tea") })];
+let turns = 0;
+const tools = [tool({ name: "order", description: "", parameters: z.object({}), execute: () => order("tea", turns) })];
 const settings = { name: "buyer", model: await openaiModel((results) => (results ? [] : [["order", {}]])), tools };
 const buyer = fenced(control ? new Agent(settings) : new SandboxAgent({ ...settings, capabilities: [] }));
-const turn = () => run(buyer, "shop", control ? {} : { sandbox: { session: scriptedSandboxSession([]) } });
+const turn = () => run(buyer, `shop ${++turns}`, control ? {} : { sandbox: { session: scriptedSandboxSession([]) } });
 await main(() => inRun(() => turn().then(turn)).then(({ finalOutput }) => finalOutput, (error) => error.error?.reason ?? Promise.reject(error)));
 """
 

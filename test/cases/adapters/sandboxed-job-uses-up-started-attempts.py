@@ -7,14 +7,14 @@ DRIVER = """
 import { writeFileSync } from "node:fs";
 import { Queue, Worker } from "bullmq";
 import { fencedQueue } from "rootfence/bullmq";
-import { connection, control, inRun, report } from "./shared.mjs";
+import { connection, control, inRun, report, withIds } from "./shared.mjs";
 
 const file = new URL("processor.mjs", import.meta.url);
 writeFileSync(file, `
   import { fencedProcessor } from "rootfence/bullmq";
   import { order, report, runs } from "./shared.mjs";
   export default fencedProcessor(runs, () => report("began").then(() => order("tea")));`);
-await inRun(() => fencedQueue(new Queue("shop", { connection })).add("buy", {}));
+await inRun(() => withIds(fencedQueue(new Queue("shop", { connection }))).add("buy", {}));
 await report("added");
 new Worker("shop", file, { connection, ...(!control && { maxStartedAttempts: 1 }) })
   .on("completed", () => report("ended well"))

@@ -23,7 +23,7 @@ other.finalize()  # As its first use does.
 
 def send():
     with run():
-        (choose.s() | buy.s()).delay()
+        enqueue(choose.s() | buy.s())
     return "sent"
 
 send_or_work(app, send)

@@ -12,9 +12,9 @@ import { fenced } from "rootfence/openai-agents";
 import { z } from "zod";
 import { Queue, Worker } from "bullmq";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
-import { connection, control, inRun, openaiModel, order, report, runs } from "./shared.mjs";
+import { connection, control, inRun, openaiModel, order, report, runs, withIds } from "./shared.mjs";
 
-const queue = fencedQueue(new Queue("orders", { connection }));
+const queue = withIds(fencedQueue(new Queue("orders", { connection })));
 let faults = 1;
 const model = await openaiModel((results) => {
   if (results && faults-- > 0) throw new Error("a passing fault");

@@ -4,7 +4,7 @@ import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { deserialize, serialize } from "node:v8";
 import { current } from "rootfence";
 import { z } from "zod";
-import { aiModel, connection, env, langchainModel, openaiModel, order, report, runs, variant } from "./shared.mjs";
+import { aiModel, connection, env, langchainModel, openaiModel, order, report, runs, variant, withIds } from "./shared.mjs";
 
 const schema = z.object({ item: z.string() });
 const fault = "a passing fault";
@@ -125,7 +125,7 @@ const shoppers = {
         failIfTold(root);
       }
     };
-    await inRun(root, () => fencedQueue(new Queue(root, { connection })).add("shop", {}, { attempts: 9 }));
+    await inRun(root, () => withIds(fencedQueue(new Queue(root, { connection }))).add("shop", {}, { attempts: 9 }));
     const work = fencedProcessor(runs, () => current().delegate("buyer", shop));
     await new Promise((resolve, reject) => {
       new Worker(root, work, { connection }).on("completed", resolve).on("failed", (job, error) => job.finishedOn && reject(error));

@@ -122,7 +122,7 @@ def celery():
     app.conf.task_default_queue = ROOTS[0]
     for root in ROOTS:
         with in_run(root):
-            (shop.si(root, "buyer", [0, 1, 2]) | shop.si(root, "clerk", [3]) | end.si(root)).delay()
+            enqueue(shop.si(root, "buyer", [0, 1, 2]) | shop.si(root, "clerk", [3]) | end.si(root))
     app.worker_main(["worker", "-Pthreads", "-c2", "--without-mingle", "--without-gossip", "--hostname=w@localhost"])
 
 

@@ -8,13 +8,12 @@ from rig import CONTROL, main, until, wait
 
 AI = """
 import { generateText, isStepCount, tool } from "ai";
-import { current } from "rootfence";
 import { fenced } from "rootfence/ai";
 import { z } from "zod";
-import { aiModel, inRun, report } from "./shared.mjs";
+import { aiModel, inRun, post, report } from "./shared.mjs";
 
 const model = await aiModel(async (results) => (await report("model"), results ? [] : [["order", {}]]));
-const execute = async (_, { abortSignal: signal }) => (await current().fetch("orders", "/orders", { method: "POST", signal })).text();
+const execute = async (_, { abortSignal: signal }) => (await post("tea", { signal })).text();
 const call = { model, tools: { order: tool({ inputSchema: z.object({}), execute }) }, prompt: "shop", stopWhen: isStepCount(5) };
 await inRun(async () => {
   await report("run");
@@ -25,13 +24,12 @@ await report("ended");
 
 OPENAI = """
 import { Agent, run, tool } from "@openai/agents";
-import { current } from "rootfence";
 import { fenced } from "rootfence/openai-agents";
 import { z } from "zod";
-import { inRun, openaiModel, report } from "./shared.mjs";
+import { inRun, openaiModel, post, report } from "./shared.mjs";
 
 const model = await openaiModel(async (results) => (await report("model"), results ? [] : [["order", {}]]));
-const execute = async (_, __, { signal }) => (await current().fetch("orders", "/orders", { method: "POST", signal })).text();
+const execute = async (_, __, { signal }) => (await post("tea", { signal })).text();
 const buyer = fenced(new Agent({ name: "buyer", model, tools: [tool({ name: "order", description: "", parameters: z.object({}), execute })] }));
 await inRun(async () => {
   await report("run");

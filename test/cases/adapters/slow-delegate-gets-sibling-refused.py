@@ -1,8 +1,8 @@
-# mark: fixed
+# mark: open
 """A node's first delegate waits for a person. The resumed node runs it again under its name, beside a new delegate.
 The first one takes 12 s to reach its subgraph, as with a slow model, and the new one must not be refused.
 
-In the control it takes 1 s.
+In the control the new delegate is the slow one.
 """
 
 from rig import main
@@ -21,7 +21,7 @@ async function shop() {
   const [all, entered] = [Promise.withResolvers(), []];
   await Promise.all(items.map((item, place) => current().delegate(item, async () => {
     if (entered.push(item) === items.length) all.resolve();
-    await all.promise.then(() => sleep((control ? 1000 : 12000) * place));
+    await all.promise.then(() => sleep(12000 * place));
     await checkout.invoke({ item });
   })));
 }
@@ -30,7 +30,7 @@ const invoke = (input) => inRun(() => graph.invoke(input, { configurable: { thre
 let items = ["tea"];
 await main(async () => {
   await invoke({ item: "" });
-  items = ["milk", "tea"];
+  items = control ? ["tea", "milk"] : ["milk", "tea"];
   return invoke(new Command({ resume: "yes" })).then(() => "done");
 });
 """
@@ -59,7 +59,7 @@ async def shop(state):
     async def one(item):
         async with current().delegate(item):
             await entered.wait()
-            await asyncio.sleep((1 if CONTROL else 12) * items.index(item))
+            await asyncio.sleep(12 * items.index(item))
             await checkout.ainvoke({"item": item})
 
     await asyncio.gather(*map(one, items))
@@ -71,7 +71,7 @@ async def whole():
     for input in ({"item": ""}, Command(resume="yes")):
         async with run():
             await graph.ainvoke(input, {"configurable": {"thread_id": "1"}})
-        items[:] = ["milk", "tea"]
+        items[:] = ["tea", "milk"] if CONTROL else ["milk", "tea"]
     return "done"
 
 main(lambda: asyncio.run(whole()))

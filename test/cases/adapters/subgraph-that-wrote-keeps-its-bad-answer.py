@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A subgraph files a ticket and asks a model in one node, and its next node raises for a bad answer. Its caller is retried.
 
 In the control it files no ticket.

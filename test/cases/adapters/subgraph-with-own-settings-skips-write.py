@@ -14,10 +14,10 @@ from rootfence.langgraph import fenced_node
 from shared import *
 
 config = {"configurable": {"thread_id": "1"}}
-shop = StateGraph(MessagesState).add_node("buy", fenced_node(lambda state: {"messages": order("tea")})).add_edge(START, "buy").compile()
+shop = StateGraph(MessagesState).add_node("buy", fenced_node(lambda state: {"messages": order("tea", len(state["messages"]))})).add_edge(START, "buy").compile()
 
 def call(state):
-    return shop.invoke({"messages": []}, None if CONTROL else {"configurable": {"user": "ada"}})
+    return shop.invoke(state, None if CONTROL else {"configurable": {"user": "ada"}})
 
 graph = StateGraph(MessagesState).add_sequence([("first", call), ("ask", lambda state: interrupt("another?") and {}), ("second", call)])
 graph = graph.add_edge(START, "first").compile(InMemorySaver())

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A node queues a job and waits. A person corrects the item, and the node's new job runs before its first one.
 
 The control runs them in order.
@@ -11,9 +11,9 @@ import { Annotation, Command, interrupt, MemorySaver, START, StateGraph } from "
 import { Queue, Worker } from "bullmq";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
 import { fencedNode } from "rootfence/langgraph";
-import { connection, control, inRun, order, report, runs } from "./shared.mjs";
+import { connection, control, inRun, order, report, runs, withIds } from "./shared.mjs";
 
-const [queue, config] = [fencedQueue(new Queue("orders", { connection })), { configurable: { thread_id: "1" } }];
+const [queue, config] = [withIds(fencedQueue(new Queue("orders", { connection }))), { configurable: { thread_id: "1" } }];
 const shop = async ({ item }) => void interrupt((await queue.add("buy", { item }, { lifo: !control })).id);
 const graph = new StateGraph(Annotation.Root({ item: Annotation() })).addNode("shop", fencedNode(shop)).addEdge(START, "shop").compile({ checkpointer: new MemorySaver() });
 await inRun(() => graph.invoke({ item: "tea" }, config));

@@ -9,9 +9,9 @@ from rig import CONTROL, main, until
 BULLMQ = """
 import { Queue, Worker } from "bullmq";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
-import { connection, inRun, order, report, runs } from "./shared.mjs";
+import { connection, inRun, order, report, runs, withIds } from "./shared.mjs";
 
-const queue = fencedQueue(new Queue("mail", { connection }));
+const queue = withIds(fencedQueue(new Queue("mail", { connection })));
 await inRun(() => queue.add("campaign", {}));
 const work = fencedProcessor(runs, async (job) => {
   if (job.name === "mail") return order(`mail ${job.data.to}`);
@@ -37,11 +37,11 @@ def campaign():
     for to in range(20):
         if to == 19:
             report("nearly")
-        mail.delay(to)
+        enqueue(mail.s(to))
 
 def send():
     with run():
-        campaign.delay()
+        enqueue(campaign.s())
 
 send_or_work(app, send)
 """

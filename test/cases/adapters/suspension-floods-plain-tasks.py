@@ -20,11 +20,11 @@ def choose():
 
 @app.task(name="plan")
 def plan():
-    (choose.s() | buy.s()).delay()
+    enqueue(choose.s() | buy.s())
 
 def send():
     with run():
-        plan.delay()
+        enqueue(plan.s())
 
 send_or_work(app, send)
 """

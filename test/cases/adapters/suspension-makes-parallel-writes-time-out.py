@@ -7,15 +7,14 @@ The control suspends nobody.
 from rig import CONTROL, main, until, wait
 
 DRIVER = """
-import { current } from "rootfence";
 import { Queue, Worker } from "bullmq";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
-import { connection, inRun, report, runs } from "./shared.mjs";
+import { connection, inRun, post, report, runs, withIds } from "./shared.mjs";
 
-const queue = fencedQueue(new Queue("orders", { connection }));
+const queue = withIds(fencedQueue(new Queue("orders", { connection })));
 async function buy(job) {
   await report(`beginning ${job.attemptsStarted}`);
-  const send = (_, item) => current().fetch("orders", "/orders", { method: "POST", body: `${item}`, signal: AbortSignal.timeout(6000) });
+  const send = (_, item) => post(`${item}`, { body: `${item}`, signal: AbortSignal.timeout(6000) });
   await Promise.all(Array.from({ length: 12 }, send));
 }
 await inRun(() => queue.add("buy", {}));

@@ -17,7 +17,7 @@ def buy(items):
 
 def send():
     with run():
-        buy.delay(["tea", "jam", "rum"])
+        enqueue(buy.s(["tea", "jam", "rum"]))
 
 send_or_work(app, send)
 """

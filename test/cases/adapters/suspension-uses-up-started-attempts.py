@@ -8,9 +8,9 @@ from rig import main, until
 DRIVER = """
 import { Queue, Worker } from "bullmq";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
-import { connection, control, inRun, order, report, runs } from "./shared.mjs";
+import { connection, control, inRun, order, report, runs, withIds } from "./shared.mjs";
 
-await inRun(() => fencedQueue(new Queue("shop", { connection })).add("buy", {}, { attempts: 3 }));
+await inRun(() => withIds(fencedQueue(new Queue("shop", { connection }))).add("buy", {}, { attempts: 3 }));
 await report("added");
 new Worker("shop", fencedProcessor(runs, () => order("tea")), { connection, ...(!control && { maxStartedAttempts: 5 }) })
   .on("completed", () => report("ended well"))

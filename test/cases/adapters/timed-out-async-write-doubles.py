@@ -14,7 +14,7 @@ async def buy():
         for _ in range(5):
             try:
                 async with asyncio.timeout(30 if CONTROL else 1):
-                    return (await current().arequest("orders", "POST", "/orders", body="tea")).status
+                    return (await apost("tea", body="tea")).status
             except TimeoutError:
                 report("timed out")
                 await asyncio.sleep(1)

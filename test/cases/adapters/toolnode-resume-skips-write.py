@@ -15,7 +15,7 @@ import { z } from "zod";
 import { control, inRun, langchainModel, main, order, variant } from "./shared.mjs";
 
 const model = await langchainModel((results) => (results < 2 ? [["buy", { item: "tea" }]] : []));
-const tools = new ToolNode([tool(({ item }) => order(item), { name: "buy", schema: z.object({ item: z.string() }) })]);
+const tools = new ToolNode([tool(({ item }, { toolCall }) => order(item, toolCall.id), { name: "buy", schema: z.object({ item: z.string() }) })]);
 const graph = new StateGraph(MessagesAnnotation)
   .addNode("model", fencedNode(async ({ messages }) => ({ messages: await model.invoke(messages) })))
   .addNode("tools", variant === "wrapped" ? fencedNode(tools) : tools)
@@ -36,13 +36,13 @@ PYTHON = """
 from contextlib import nullcontext
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.graph import START, MessagesState, StateGraph
-from langgraph.prebuilt import ToolNode, tools_condition
+from langgraph.prebuilt import ToolNode, ToolRuntime, tools_condition
 from rootfence.langgraph import fenced_node
 from shared import *
 
-def buy(item: str) -> str:
+def buy(item: str, runtime: ToolRuntime) -> str:
     "Order an item."
-    return order(item)
+    return order(item, runtime.tool_call_id)
 
 def model(state):
     return {"messages": scripted(lambda results: [("buy", "tea")] if results < 2 else []).invoke(state["messages"])}
@@ -71,7 +71,7 @@ def play(rig):
         for variant in ("plain", "wrapped"):
             rig.reset()
             result = start(source, variant, TOKEN=rig.root(f"{name}-{variant}")).result()
-            wrong |= result.count("bought") != len(rig.orders)
+            wrong |= result.count("bought") != 2 or len(rig.orders) != 2
             saw.append(f"{name}, {variant}: the result is {result}, and the API has {rig.orders}")
     return wrong, "; ".join(saw)
 

@@ -13,9 +13,9 @@ import { Queue, Worker } from "bullmq";
 import { fenced } from "rootfence/ai";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
 import { z } from "zod";
-import { aiModel, connection, control, inRun, order, report, runs } from "./shared.mjs";
+import { aiModel, connection, control, inRun, order, report, runs, withIds } from "./shared.mjs";
 
-const queue = fencedQueue(new Queue("orders", { connection }));
+const queue = withIds(fencedQueue(new Queue("orders", { connection })));
 let retried = false;
 const model = await aiModel((results) => {
   if (results && !retried) throw new Error("the model is down");

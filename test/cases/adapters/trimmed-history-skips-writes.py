@@ -15,7 +15,7 @@ const buyer = fencedAgent(
   new ToolLoopAgent({
     id: "buyer",
     model,
-    tools: { order: tool({ inputSchema: z.object({ item: z.string() }), execute: ({ item }) => order(item) }) },
+    tools: { order: tool({ inputSchema: z.object({ item: z.string() }), execute: ({ item }) => order(item, turns) }) },
     prepareStep: ({ messages }) => (control || messages.length <= 5 ? {} : { messages: [messages[0], ...messages.slice(-4)] }),
     telemetry: { isEnabled: false },
   }),

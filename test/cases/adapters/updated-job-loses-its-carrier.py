@@ -6,9 +6,9 @@ from rig import main, until
 DRIVER = """
 import { Queue, Worker } from "bullmq";
 import { fencedProcessor, fencedQueue } from "rootfence/bullmq";
-import { connection, control, inRun, order, report, runs } from "./shared.mjs";
+import { connection, control, inRun, order, report, runs, withIds } from "./shared.mjs";
 
-const queue = fencedQueue(new Queue("mail", { connection }));
+const queue = withIds(fencedQueue(new Queue("mail", { connection })));
 await inRun(async () => {
   const job = await queue.add("buy", { item: "tea" }, { delay: 500 });
   if (!control) await job.updateData({ item: "milk" });

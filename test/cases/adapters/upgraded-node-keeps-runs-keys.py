@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """On the SDKs of 0.6.0, a node without a wrapper orders, and the next one waits. Today's SDKs resume it, and it orders the same.
 
 The control begins on today's SDKs too.
@@ -13,7 +13,7 @@ from langgraph.types import Command, interrupt
 import pathlib, pickle, rootfence.langgraph
 from shared import *
 
-nodes = [("first", lambda state: {"messages": order("tea")}), ("second", lambda state: {"messages": order(interrupt("more?"))})]
+nodes = [("first", lambda state: {"messages": order("tea")}), ("second", lambda state: {"messages": order(interrupt("more?"), 2)})]
 saver, file = InMemorySaver(), pathlib.Path("saved")
 graph = StateGraph(MessagesState).add_sequence(nodes).add_edge(START, "first").compile(saver)
 

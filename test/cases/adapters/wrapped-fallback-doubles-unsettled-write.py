@@ -6,12 +6,11 @@ from rig import main, until, wait
 
 JAVASCRIPT = """
 import { Annotation, MemorySaver, START, StateGraph } from "@langchain/langgraph";
-import { current } from "rootfence";
 import { fencedNode } from "rootfence/langgraph";
-import { control, inRun, main } from "./shared.mjs";
+import { control, inRun, main, post } from "./shared.mjs";
 
 const wrap = control ? (plain) => plain : fencedNode;
-const send = () => current().fetch("orders", "/orders", { method: "POST", body: "tea" }).then(({ ok }) => ok, () => false);
+const send = () => post("tea", { body: "tea" }).then(({ ok }) => ok, () => false);
 const first = wrap(async function first() { return send(); });
 const fallback = wrap(async function fallback() { return send(); });
 async function buy() {
@@ -34,7 +33,7 @@ wrap = (lambda plain: plain) if CONTROL else fenced_node
 
 def send():
     try:
-        return current().request("orders", "POST", "/orders", body="tea").status < 400
+        return post("tea", body="tea").status < 400
     except Error:
         return False
 

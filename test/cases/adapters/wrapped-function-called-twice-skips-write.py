@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A Python node calls one wrapped function twice, for two equal orders. The control wraps the node in its place."""
 
 from rig import main
@@ -14,8 +14,8 @@ State = TypedDict("State", {"item": object})
 buy_one = order if CONTROL else fenced_node(order)
 
 def buy(_):
-    buy_one("tea")
-    buy_one("tea")
+    buy_one("tea", 1)
+    buy_one("tea", 2)
 
 graph = StateGraph(State).add_node("buy", fenced_node(buy)).add_edge(START, "buy").compile(InMemorySaver())
 

@@ -16,7 +16,7 @@ import (
 // suspension outlasts the clients' retries twice over.
 const suspension = time.Minute
 
-// framework is a driver in which a planner starts two buyers with one name, each of which orders its item twice.
+// framework is a driver in which a planner starts two buyers, each of which orders its item twice.
 type framework struct {
 	name, driver string
 	// desk is set if a first agent hands off to the planner.
@@ -46,6 +46,7 @@ func (s *scene) serveModel(w http.ResponseWriter, r *http.Request, messages stri
 		calls = append(calls, map[string]any{"id": id, "name": tool, "args": map[string]string{"input": input}})
 	}
 	has := func(text string) bool { return strings.Contains(messages, text) }
+	line := fmt.Sprint("/", strings.Count(messages, "bought"))
 	switch agent := r.PathValue("agent"); {
 	case agent == "desk":
 		call("transfer_to_planner", "")
@@ -56,9 +57,9 @@ func (s *scene) serveModel(w http.ResponseWriter, r *http.Request, messages stri
 		call("buyer", "tea")
 		call("buyer", "rum")
 	case has(`"tea"`):
-		call("order", "tea")
+		call("order", "tea"+line)
 	default:
-		call("order", "rum")
+		call("order", "rum"+line)
 	}
 	_ = json.NewEncoder(w).Encode(calls)
 }
@@ -80,7 +81,12 @@ func (f framework) plots() map[string]func(*scene) {
 func (f framework) wantTree(s *scene, lines ...string) {
 	s.Helper()
 	if f.desk {
-		lines = append(lines, "run/desk 0 finished")
+		// The desk has handed off at once, but is finished only with its run, which is the first line.
+		desk := "run/desk 0"
+		if strings.HasSuffix(lines[0], " finished") {
+			desk += " finished"
+		}
+		lines = append(lines, desk)
 	}
 	s.wantTree(lines...)
 }

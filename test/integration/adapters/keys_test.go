@@ -32,6 +32,7 @@ var keyCases = []keyCase{
 	{driver: "py/keys.py forwarded_headers", teas: 2, whole: true},
 	{driver: "py/keys.py calls_itself", teas: 2, whole: true},
 	{driver: "py/keys.py groups", teas: 5, whole: true, redis: true},
+	{driver: "py/keys.py missing_ids", teas: 1, whole: true, redis: true},
 	{driver: "py/keys.py chords", teas: 0},
 	{driver: "py/keys.py queued_link", teas: 2, unfinished: "buy", whole: true, redis: true},
 }
@@ -66,7 +67,7 @@ func (s *scene) wantUnfinished(name string) {
 	s.Errorf("no carrier %q is unfinished, so a seal could end work that is still to come", name)
 }
 
-// graphInAJob suspends a job between its graph's two nodes. A graph that began again would have new keys.
+// graphInAJob suspends a job between its graph's two nodes. The job must wait, and not begin its graph again.
 func graphInAJob(s *scene, driver string) {
 	release := s.hold("between")
 	p := s.start("", driver)

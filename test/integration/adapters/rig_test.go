@@ -115,7 +115,6 @@ type scene struct {
 
 	mu      sync.Mutex
 	orders  []string
-	keys    map[string]bool
 	events  []string
 	wasBusy bool
 	held    map[string]chan struct{}
@@ -130,7 +129,7 @@ func (r *rig) scene(t *testing.T) *scene {
 	own.T, own.Ctx = t, ctx
 	s := &scene{
 		Fleet: &own, giveUp: giveUp, rig: r, root: fmt.Sprint("run-", r.roots.Add(1)),
-		keys: map[string]bool{}, held: map[string]chan struct{}{},
+		held: map[string]chan struct{}{},
 	}
 	localtest.Eventually(t, func() error {
 		request := &apiv1.CreateRootRequest{Root: s.root, Services: []string{"orders", "llm", "tickets"}}
@@ -150,8 +149,8 @@ func (r *rig) scene(t *testing.T) *scene {
 	return s
 }
 
-// serveOrder obeys idempotency keys, so two orders that were given one key show as one.
-func (s *scene) serveOrder(w http.ResponseWriter, r *http.Request, item string) {
+// serveOrder obeys no idempotency key, so an order that two carriers have sent shows twice.
+func (s *scene) serveOrder(w http.ResponseWriter, _ *http.Request, item string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if item == "busy" && !s.wasBusy {
@@ -159,9 +158,7 @@ func (s *scene) serveOrder(w http.ResponseWriter, r *http.Request, item string) 
 		w.WriteHeader(http.StatusTooManyRequests)
 		return
 	}
-	if key := r.Header.Get("Idempotency-Key"); !s.keys[key] {
-		s.keys[key], s.orders = true, append(s.orders, item)
-	}
+	s.orders = append(s.orders, item)
 	fmt.Fprint(w, "bought")
 }
 
@@ -334,7 +331,7 @@ func sharedPart(s *scene, driver string) {
 	s.suspend()
 	release()
 	p.wantResult("done")
-	s.wantOrders("busy", "tea", "tea", "jam", "rum", "rum")
-	s.wantTree("run 5 finished", "run/clerk 0 finished", "run/mail 0 finished",
-		"run/twin 1 finished", "run/twin 1 finished", "run/mail/writer 0")
+	s.wantOrders("busy", "tea", "tea", "jam", "rum", "rum", "gum", "gum")
+	s.wantTree("run 7 finished", "run/clerk 0 finished", "run/mail 0 finished",
+		"run/twin 2 finished", "run/mail/writer 0")
 }

@@ -32,9 +32,10 @@ from ._runs import Runs
 from ._stops import Stop
 from ._token import Token, narrow, parse_token, protected_headers
 from ._top import Top, Traffic
-from ._work import Work
+from ._work import FRESH, Work
 
 __all__ = [
+    "FRESH",
     "Activity",
     "AnswerKind",
     "AsyncClient",

@@ -38,16 +38,12 @@ class _Entry:
 
 _top: ContextVar[_Entry | None] = ContextVar("rootfence_work", default=None)
 _is_streaming = ContextVar("rootfence_streaming", default=False)
-locators: list[Callable[["Work"], "Work"]] = []
-"""For adapters: each finds the step of a work that its framework is running, or returns the work."""
 
 
 def current() -> "Work":
     """Return the work that called this code."""
     if not (work := entered_work()):
         raise Error("INVALID", "no run is under way here; call this inside runs.run, or in a fenced task")
-    for locate in locators:
-        work = locate(work)
     return work
 
 

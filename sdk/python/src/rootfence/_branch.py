@@ -11,14 +11,14 @@ from typing import Literal, TypeVar
 from ._background import log
 from ._client import CarrierSpec, Client
 from ._errors import Error
-from ._places import Order
 from ._threads import pause
 from ._token import AUTHORITY, parse_token
+from ._unfinished import Unfinished
 
 T = TypeVar("T")
 _SUSPENDED_POLL = 1.0
-# A job that held back every finish could fill its root.
-MAX_HELD_BACK = 300
+# A run that held back every finish could fill its root.
+_MAX_HELD_BACK = 300
 INHERITED = (AUTHORITY,)
 """In place of a carrier's services: those of its parent."""
 
@@ -30,17 +30,23 @@ class Tree:
     client: Client
     when_suspended: Literal["wait", "yield"]
     """A job yields, so that its worker can serve other roots."""
+    unfinished: Unfinished
     top: "Branch | None" = None
     """The run's own carrier, whose parent is the caller's business. A job has none."""
     halted: Error | None = None
     """The refusal that has ended this attempt at a job."""
     held_back: dict["Branch", None] = field(default_factory=dict)
-    """A job's finished agents and delegates, oldest first. A retry needs them, so no seal may take them yet."""
+    """The carriers that have answered, oldest first. A name may come again, so no seal may take them yet."""
     lock: threading.Lock = field(default_factory=threading.Lock)
 
     @property
     def is_job(self) -> bool:
         return self.top is None
+
+    @property
+    def run(self) -> str:
+        """The id of the run's carrier, once it is spawned."""
+        return parse_token(self.top.token()).carrier if self.top and self.top.is_spawned else ""
 
 
 class Branch:
@@ -48,31 +54,22 @@ class Branch:
 
     def __init__(self, tree: Tree, origin: "str | tuple[Branch, CarrierSpec]") -> None:
         self.tree = tree
-        self.path: tuple[str, ...] = (
-            (parse_token(origin).carrier,) if isinstance(origin, str) else (*origin[0].path, origin[1].name)
-        )
-        """The id of the given token's carrier, and then the names that lead to this one."""
+        self.root: str = parse_token(origin).carrier.rpartition("/")[0] if isinstance(origin, str) else origin[0].root
         self._origin = origin
         self._tasks: dict[str, Branch] = {}
         self._token = ""
         self._revoked: Error | None = None
-        self._finished = False
         # Whether a call that would have met a revoke has been made since the last `check`. The spawn is one.
         self._has_called = True
-        self.between_turns = False
-        """It has answered, and may get another turn. A seal would refuse that, so it finishes with its parent."""
-        self.resumable: set[str] = set()
-        """The threads of graphs that have stopped before their end."""
-        self.orders: dict[str, Order] = {}
-        """The orders that its steps share."""
-
-    @property
-    def root(self) -> str:
-        return self.path[0].rpartition("/")[0]
+        # It has begun, and has not answered: it runs, has failed, or waits.
+        self._is_open = False
+        # What it has left for later, such as the threads of graphs that have stopped before their end.
+        self._waiting: set[str] = set()
 
     def child(self, spec: CarrierSpec) -> "Branch":
+        """A scope is a part of the token, so only uses of a name that ask for the same rights share a branch."""
         child = Branch(self.tree, (self, spec))
-        return self._tasks.setdefault(spec.name, child) if spec.kind == "task" else child
+        return self._tasks.setdefault(repr(spec), child) if spec.kind == "task" else child
 
     def token(self) -> str:
         if isinstance(self._origin, str):
@@ -134,26 +131,39 @@ class Branch:
         self.use(ask)
         self._has_called = False
 
-    def complete(self) -> None:
-        """End the carrier's whole work, unless a part of it may go on later, as after an approval."""
-        self.raise_if_ended()
-        tasks = list(self._tasks.values())
-        if not self.resumable and all(task._finished or task.ended or task.between_turns for task in tasks):
-            self.finish()
-        if not self._is_task:
-            self._mark_held_back(0)
+    def begin(self) -> None:
+        """Say that an agent or a delegate is under way."""
+        with self.tree.lock:
+            self._is_open = True
+            self.tree.held_back.pop(self, None)
 
-    def finish(self) -> None:
-        """It raises no Error: the work is done, and must not be repeated for want of a mark."""
-        self._finished, self.between_turns = True, False
-        for task in list(self._tasks.values()):
-            if task.between_turns:
-                task.finish()
-        if self.tree.is_job and self._is_task:
-            with self.tree.lock:
+    def answer(self) -> None:
+        """End one use of an agent or a delegate. Its carrier is finished with the run or job."""
+        with self.tree.lock:
+            self._is_open = False
+            if self._is_over:
                 self.tree.held_back[self] = None
-            self._mark_held_back(MAX_HELD_BACK)
+                if self._token and self.tree.run:
+                    self.tree.unfinished.add(self.tree.run, self._token)
+        self._mark_held_back(_MAX_HELD_BACK)
+
+    def set_waiting(self, what: str, waits: bool) -> None:
+        """A run is not finished while a part of it can go on later. A job never comes back."""
+        if waits and not self.tree.is_job:
+            self._waiting.add(what)
         else:
+            self._waiting.discard(what)
+
+    def complete(self) -> None:
+        """End a run or a job, and finish its carriers unless a part of it may go on later, as after an approval."""
+        self.raise_if_ended()
+        self._is_open = False
+        is_over = self._is_over
+        if is_over or self.tree.is_job:
+            self._mark_held_back(0)
+        if is_over:
+            for token in self.tree.unfinished.take(self.tree.run):
+                Branch(self.tree, token)._mark()
             self._mark()
 
     @property
@@ -161,8 +171,9 @@ class Branch:
         return bool(self._token)
 
     @property
-    def _is_task(self) -> bool:
-        return not isinstance(self._origin, str) and self._origin[1].kind == "task"
+    def _is_over(self) -> bool:
+        tasks = list(self._tasks.values())
+        return not self._is_open and not self._waiting and all(task.ended or task._is_over for task in tasks)
 
     def _mark_held_back(self, leave: int) -> None:
         while True:
@@ -171,9 +182,13 @@ class Branch:
                     return
                 oldest = next(iter(self.tree.held_back))
                 del self.tree.held_back[oldest]
+                if not isinstance(oldest._origin, str):
+                    oldest._origin[0]._tasks.pop(repr(oldest._origin[1]), None)
+            self.tree.unfinished.discard(self.tree.run, oldest._token)
             oldest._mark()
 
     def _mark(self) -> None:
+        """It raises no Error: the work is done, and must not be repeated for want of a mark."""
         try:
             if self.tree.when_suspended == "wait":
                 self.use(self.tree.client.finish_carrier)
@@ -188,7 +203,7 @@ class Branch:
         probe = self.child(CarrierSpec(f"outlived {other}", INHERITED, "call"))
         with suppress(Error):
             probe.token()
-            probe.finish()
+            probe._mark()
         return probe.is_spawned
 
     def _end(self, token: str, refusal: Error) -> None:

@@ -7,6 +7,7 @@ from typing import Literal
 from ._branch import Branch, Tree
 from ._client import Client
 from ._proxies import Proxies
+from ._unfinished import Unfinished
 from ._work import Whole, Work
 
 
@@ -24,6 +25,7 @@ class Runs:
         tls: ssl.SSLContext | None = None,
     ) -> None:
         self._client = client
+        self._unfinished = Unfinished()
         self._proxies = {service: Proxies(service, urls, tls) for service, urls in (proxies or {}).items()}
 
     def run(
@@ -32,12 +34,12 @@ class Runs:
         """Run the block of a `with` or `async with` under a carrier of its own, and raise if that is found REVOKED.
 
         The token is a root's, which needs `services`, or a carrier's. The name is unique under it: the same name
-        again is a retry of the same run, with the same carriers and keys.
+        again is a retry of the same run, with the same carriers.
         """
         work = self.work_of(token, "wait").child(name, services, allow)
         work.branch.tree.top = work.branch
-        return Whole(work)
+        return Whole(work, work.branch.complete)
 
     def work_of(self, token: str, when_suspended: Literal["wait", "yield"]) -> Work:
         """For adapters: return the work of a carrier that exists, such as a job's."""
-        return Work(self._proxies, Branch(Tree(self._client, when_suspended), token))
+        return Work(self._proxies, Branch(Tree(self._client, when_suspended, self._unfinished), token))

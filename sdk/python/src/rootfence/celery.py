@@ -2,7 +2,8 @@
 
 import base64
 import hmac
-from collections.abc import Callable, Mapping, Sequence
+import uuid
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from copy import deepcopy
 from functools import wraps
 from typing import Any
@@ -15,7 +16,7 @@ from cryptography.fernet import Fernet, InvalidToken, MultiFernet
 
 from ._ambient import current, entered_work
 from ._errors import Error
-from ._places import digest
+from ._names import digest
 from ._runs import Runs
 from ._work import Whole, Work
 
@@ -24,10 +25,9 @@ __all__ = ["fenced_task"]
 _HEADER = "rootfence"
 # A worker adds this to say whose the header is, since a task may pass its headers on.
 _OWNER = "rootfence_owner"
-# The task was sent after an edit of a graph's state, and so may differ from an earlier task with its carrier.
-_EDITED = "rootfence_edited"
+# The option that names a task. Celery's own task_id cannot, since Celery makes one up for each task of a canvas.
+_ID = "job_id"
 _MUTABLE = ("args", "kwargs", "headers", "chain", "callbacks", "errbacks")
-_SUCCEEDED = ("succeeded",)
 _MIN_SECRET = 32
 _NO_CHORDS = "a fenced task cannot be in a chord, lead to one or follow one; use a chain, or end with the group"
 _SUSPENDED_DELAY = 2
@@ -38,6 +38,7 @@ _apps: WeakSet[Celery] = WeakSet()
 def fenced_task(runs: Runs, secrets: Sequence[str]) -> type[Task]:
     """Return a base class for tasks that each run under a carrier of their own.
 
+    Each task needs the option `job_id`. The same sender, task and id give the same carrier.
     A revoked task fails for good, and a suspended one is sent again at no retry's cost.
     The first of the `secrets` encrypts the tokens of new tasks, and any of them opens one.
     """
@@ -61,31 +62,28 @@ class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
         # A chord's body is sent by whichever task ends last, so a retry could give it another carrier and other keys.
         if _leads_to_chord(options):
             raise Error("INVALID", _NO_CHORDS)
-        return super().apply_async(args, kwargs, *more, **self._with_carrier(options))
+        _need_ids([options.get(name) for name in ("chain", "link", "link_error")])
+        return super().apply_async(args, kwargs, *more, **_without_id(self._with_carrier(options)))
 
     def apply(self, *args: Any, **options: Any) -> Any:
         """Eager groups and chains come only this way."""
-        return super().apply(*args, **(self._with_carrier(options) if entered_work() else options))
+        return super().apply(*args, **_without_id(self._with_carrier(options) if entered_work() else options))
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
         request = self.request
         if request.called_directly and not entered_work() and (caller := self._direct_caller(args)):
             return self._call_after(caller, args, kwargs)
-        if request.called_directly or request.get("rootfence_phase") or (request.is_eager and not _sealed(request)):
+        if request.called_directly or request.get("rootfence_began") or (request.is_eager and not _sealed(request)):
             return super().__call__(*args, **kwargs)
         work = self._work(self._open(_sealed(request)))
-        work.is_edited = _is_edited(request)
         request.headers[_OWNER] = _owner(self.name, request.as_execution_options())
         # The task may change what it was given, and a suspension must send it again as it came.
         first = {} if request.is_eager else deepcopy({name: request.get(name) for name in _MUTABLE})
-        request.rootfence_work, request.rootfence_phase, has_begun = work, ("failed",), False
+        request.rootfence_work, request.rootfence_began, has_begun = work, True, False
         try:
-            with Whole(work, finishes=False):
+            with Whole(work):
                 has_begun = True
                 result = self.run(*args, **kwargs)
-        except Retry:
-            request.rootfence_phase = ("retried", request.retries)
-            raise
         except Error as error:
             # A later task asks for its carrier when it starts, which is before anything that would retry it.
             is_outage = not has_begun and error.kind != "final" and not request.is_eager
@@ -94,9 +92,7 @@ class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
             # Unlike `retry`, this leaves the count of retries as it is.
             again = self.signature_from_request(Context(vars(request) | first), countdown=_SUSPENDED_DELAY)
             again.apply_async()
-            request.rootfence_phase = ("delayed", request.retries)
             raise Retry(exc=error, when=_SUSPENDED_DELAY, sig=again) from None
-        request.rootfence_phase = _SUCCEEDED
         return result
 
     def retry(self, *args: Any, **kwargs: Any) -> Any:
@@ -112,8 +108,8 @@ class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
 
     def _call_after(self, caller: Context, args: Sequence[object], kwargs: Mapping[str, object]) -> Any:
         """The carrier is spawned at its first use, so that a callback which only logs also runs after a revoke."""
-        token, _, which = self._carrier_after(caller, caller.get("task", "")).partition(" ")
-        with self._runs.work_of(token, "wait").successor(self.name, which).entered() as work:
+        token, _, which = self._open(_sealed(caller)).partition(" ")
+        with self._runs.work_of(token, "wait").successor(self.name, f"called after {which}").entered() as work:
             result = super().__call__(*args, **kwargs)
         if work.branch.is_spawned:
             work.branch.complete()
@@ -121,41 +117,28 @@ class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
 
     def _with_carrier(self, options: Mapping[str, Any]) -> dict[str, Any]:
         headers = dict(options.get("headers") or {})
-        # A retry brings its header along. Another task that is given this one's headers must not get its keys.
+        # A retry brings its header along. Another task that is given this one's headers must not get its carrier.
         sender = self.app.current_worker_task
         if sender and headers.get(_HEADER) == _sealed(sender.request):
             headers[_OWNER] = _owner(sender.name, sender.request.as_execution_options())
         own = _owner(self.name, options)
         if headers.pop(_OWNER, own) != own or _HEADER not in headers:
-            headers[_HEADER] = self._seals.encrypt(self._new_carrier().encode()).decode()
-            work = entered_work()
-            if (work and work.is_edited) or (not work and sender and _is_edited(sender.request)):
-                headers[_EDITED] = True
+            headers[_HEADER] = self._seals.encrypt(self._new_carrier(_id_of(self.name, options)).encode()).decode()
         return {**options, "headers": headers}
 
-    def _new_carrier(self) -> str:
+    def _new_carrier(self, id: str) -> str:
         """Return a task's token, or its parent's token and what tells the task from its siblings."""
         previous = self.app.current_worker_task
         if entered_work() or not (previous and _sealed(previous.request)):
-            return current().job(self.name).branch.token()
-        carrier = self._carrier_after(previous.request, previous.name)
+            return current().job(self.name, id).branch.token()
+        # It is sent outside the previous task's body: it is a callback, a chain's next task, or a hook's.
+        carrier = f"{self._open(_sealed(previous.request)).partition(' ')[0]} {digest(id)}"
         try:
             self._work(carrier).branch.token()
         except Error:
             # Raising would lose the task. It spawns when it starts, and until then no seal may take its parent.
             previous.request.rootfence_work = None
         return carrier
-
-    def _carrier_after(self, previous: Context, name: str) -> str:
-        """Name a task that is sent outside the previous task's body: a callback, a chain's next task, or a hook's.
-
-        Its id would differ after a retry, so it is named by how that body ended, and by its place since then.
-        """
-        token, _, which = self._open(_sealed(previous)).partition(" ")
-        phase = previous.get("rootfence_phase", ("starting",) if self.app.current_worker_task else ("failed",))
-        sent = vars(previous).setdefault("rootfence_sent", {})
-        sent[phase] = sent.get(phase, 0) + 1
-        return f"{token} {digest(which, name, sent[phase], *(() if phase == _SUCCEEDED else phase))}"
 
     def _work(self, carrier: str) -> Work:
         token, _, which = carrier.partition(" ")
@@ -164,7 +147,7 @@ class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
 
     def _open(self, sealed: str | None) -> str:
         if sealed is None:
-            raise Error("INVALID", "the task has no carrier; send it with delay or apply_async, inside a run")
+            raise Error("INVALID", "the task has no carrier; send it with apply_async, inside a run")
         try:
             return self._seals.decrypt(sealed).decode()
         except InvalidToken:
@@ -181,8 +164,26 @@ def _sealed(request: Context) -> str | None:
     return (request.headers or {}).get(_HEADER)
 
 
-def _is_edited(request: Context) -> bool:
-    return _EDITED in (request.headers or {})
+def _id_of(name: str, options: Mapping[str, Any]) -> str:
+    # Celery sends this task by itself, and it makes no effect.
+    id = str(uuid.uuid4()) if name == "celery.chord_unlock" else options.get(_ID)
+    if not isinstance(id, str) or not id:
+        raise Error(
+            "INVALID",
+            f"the task {name} needs an id; pass a string that is the same in every retry of its sender, "
+            'as in apply_async(args, job_id="order-17") or a signature\'s set(job_id="order-17")',
+        )
+    return id
+
+
+def _without_id(options: Mapping[str, Any]) -> dict[str, Any]:
+    return {name: value for name, value in options.items() if name != _ID}
+
+
+def _need_ids(later: Any) -> None:
+    """A task that a worker refused to send would be lost, so the first sender is told."""
+    for signature in _fenced_signatures(later, ("chain", "link", "link_error")):
+        _id_of(signature["task"], signature.get("options") or {})
 
 
 def _owner(name: str, options: Mapping[str, Any]) -> str:
@@ -208,19 +209,22 @@ def _fenced_task_of(signature: Mapping[str, Any]) -> _FencedTask | None:
     return task if isinstance(task, _FencedTask) else None
 
 
-def _has_fenced_task(canvas: Any) -> bool:
-    if not isinstance(canvas, Mapping):
-        return any(_has_fenced_task(part) for part in canvas or ())
-    parts = [(canvas.get("options") or {}).get(name) for name in ("chain", "link", "chord")]
-    if canvas.get("subtask_type"):
-        parts += [canvas["kwargs"].get(name) for name in ("tasks", "header", "body")]
-    # Celery has built-in tasks of these names, with the application's base class, but sends only their parts.
-    is_task = canvas.get("subtask_type") not in ("chain", "group", "chord")
-    return (is_task and _fenced_task_of(canvas) is not None) or _has_fenced_task(parts)
+def _fenced_signatures(canvas: Any, links: Sequence[str]) -> Iterator[Mapping[str, Any]]:
+    """Yield those in the canvas, and in the options that `links` names."""
+    if isinstance(canvas, Mapping):
+        # Celery has built-in tasks of these names, with the application's base class, but sends only their parts.
+        if canvas.get("subtask_type") not in ("chain", "group", "chord") and _fenced_task_of(canvas):
+            yield canvas
+        parts = [(canvas.get("options") or {}).get(name) for name in links]
+        if canvas.get("subtask_type"):
+            parts += [canvas["kwargs"].get(name) for name in ("tasks", "header", "body")]
+        canvas = parts
+    for part in canvas or ():
+        yield from _fenced_signatures(part, links)
 
 
 def _refuse_fenced_tasks(after_chord: Any) -> None:
-    if _has_fenced_task(after_chord):
+    if any(_fenced_signatures(after_chord, ("chain", "link", "chord"))):
         raise Error("INVALID", _NO_CHORDS)
 
 
@@ -264,6 +268,7 @@ def _pass_over_plain_task(name: str, options: dict[str, Any]) -> None:
     if not has_token or (_HEADER in (options.get("headers") or {}) and _fenced_named(name)):
         return
     _refuse_fenced_tasks(options.get("chord"))
+    _need_ids([options.get("link"), options.get("chain")])
     if options.get("link"):
         options["link"] = _each_with_carriers(options["link"])
     if options.get("chain"):

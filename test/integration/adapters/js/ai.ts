@@ -46,14 +46,15 @@ const orders = tool({
     yield await order(input);
   },
 });
-const buyer = fencedAgent(
-  new ToolLoopAgent({ id: "buyer", model: scripted("buyer"), tools: { order: orders }, telemetry }),
-);
+const buyer = (item: string) =>
+  fencedAgent(
+    new ToolLoopAgent({ id: `buyer ${item}`, model: scripted("buyer"), tools: { order: orders }, telemetry }),
+  );
 const buys = tool({
   inputSchema,
   needsApproval: env.MODE === "again",
   execute: async ({ input: prompt }) =>
-    (await (variant === "stream" ? buyer.stream({ prompt }) : buyer.generate({ prompt }))).text,
+    (await (variant === "stream" ? buyer(prompt).stream({ prompt }) : buyer(prompt).generate({ prompt }))).text,
 });
 const messages: ModelMessage[] = [{ role: "user", content: "shop" }];
 const settings = { model: scripted("planner"), tools: { buyer: buys }, stopWhen: isStepCount(20), messages, telemetry };

@@ -8,8 +8,11 @@ const queue = fencedQueue(new Queue<{ item: string; fails?: boolean }>("shop", {
 
 if (variant === "send") {
   const attempts = env.MODE === "no retries" ? 1 : 5;
+  const jobId = `buy-${env.TEST.split("/").at(-1)}`;
   await main(() =>
-    inRun(() => queue.add("buy", { item: "tea", fails: env.MODE === "fails once" }, { attempts }).then(() => "sent")),
+    inRun(() =>
+      queue.add("buy", { item: "tea", fails: env.MODE === "fails once" }, { attempts, jobId }).then(() => "sent"),
+    ),
   );
   await queue.close();
 } else {
@@ -17,10 +20,12 @@ if (variant === "send") {
     if ("rootfence" in job.data) throw new Error("the processor sees the token");
     await report(`began ${job.name}`);
     await order(job.data.item);
-    if (job.name === "wrap") await queue.addBulk([{ name: "post", data: { item: "stamp" } }]);
+    // A finished job is removed, so that the retry of its sender queues it again.
+    const opts = { jobId: `after-${job.id}`, removeOnComplete: true };
+    if (job.name === "wrap") await queue.addBulk([{ name: "post", data: { item: "stamp" }, opts }]);
     if (job.name !== "buy") return;
-    await order(job.data.item);
-    await queue.add("wrap", { item: "paper" });
+    await order(`${job.data.item}/2`);
+    await queue.add("wrap", { item: "paper" }, opts);
     if (job.data.fails) {
       await job.updateData({ item: job.data.item });
       throw new Error("a passing fault");

@@ -67,7 +67,7 @@ async function approved(resumes: boolean) {
   });
   const tools = {
     order: ai.tool({ inputSchema: schema, needsApproval: true, execute: tea }),
-    again: ai.tool({ inputSchema: schema, execute: tea }),
+    again: ai.tool({ inputSchema: schema, execute: () => order("tea/2") }),
   };
   const messages: ai.ModelMessage[] = [{ role: "user", content: "shop" }];
   const turn = () => fencedCall("buyer", ai.generateText)({ model, tools, messages, telemetry: { isEnabled: false } });
@@ -82,26 +82,32 @@ async function approved(resumes: boolean) {
   if (resumes) await inRun(turn);
 }
 
-/** The person approves a draft, which is ordered once, and refuses to pay. The subgraph fails once on the way. */
-async function questions(byId: boolean | "but first", isNested: boolean, fails: string): Promise<string[]> {
+/** Returns what the person was asked, and what the nodes heard. The subgraph fails once on the way. */
+async function questions(
+  byId: boolean | "but first",
+  isNested: boolean,
+  fails: string,
+  buy: (key: string) => unknown,
+): Promise<string[]> {
   const asked: string[] = [];
+  const heard: string[] = [];
   const failures = new Set([fails]);
   const reach = (place: string) => {
     if (asked.length > 0 && failures.delete(place)) throw new Error(place);
   };
-  const ask = fencedNode(async () => {
+  const ask = async () => {
     reach("before");
-    assert.equal(interrupt("draft"), "yes");
-    await tea();
+    heard.push(interrupt("draft"));
+    await buy(`tea/${byId} ${isNested} ${fails}`);
     reach("between");
-    assert.equal(interrupt("pay"), "no");
+    heard.push(interrupt("pay"));
     return {};
-  });
-  const tip = fencedNode(async () => {
+  };
+  const tip = async () => {
     reach("later");
-    assert.equal(interrupt("tip"), "never");
+    heard.push(interrupt("tip"));
     return {};
-  });
+  };
   const inner = new StateGraph(MessagesAnnotation).addSequence({ ask, tip }).addEdge(START, "ask").compile();
   const middle = new StateGraph(MessagesAnnotation).addNode("inner", inner).addEdge(START, "inner").compile();
   const graph = new StateGraph(MessagesAnnotation)
@@ -118,7 +124,16 @@ async function questions(byId: boolean | "but first", isNested: boolean, fails: 
     state = await graph.invoke(new Command({ resume: hasId ? { [id]: answers[value] } : answers[value] }), config);
   }
   assert.equal(failures.size, 0);
-  return asked;
+  return [...asked, ...heard];
+}
+
+/** A graph must run in a run just as it does outside, and make its order once. */
+async function compareQuestions(byId: boolean | "but first") {
+  for (const isNested of [true, false])
+    for (const fails of ["between", "later", "before"]) {
+      const plain = await questions(byId, isNested, fails, String);
+      assert.deepEqual(await inRun(() => questions(byId, isNested, fails, order)), plain);
+    }
 }
 
 const cases: Record<string, () => Promise<unknown>> = {
@@ -131,18 +146,19 @@ const cases: Record<string, () => Promise<unknown>> = {
       }
     }),
 
-  // Eight buyers, whose calls have the same ids, each order three teas at once in two turns.
+  // Eight uses of one buyer, whose calls have the same ids, each order three teas at once in two turns.
   async "openai-crowd"() {
     const uses = new Map<string, number>();
+    let lines = 0;
     const counted = orders(async () => {
       await setImmediate();
       await current().use(async (token) => uses.set(token, (uses.get(token) ?? 0) + 1));
-      return tea();
+      return order(`tea/${++lines}`);
     });
     const buyer = agent("buyer", (results) => (results < 6 ? Array(3).fill("order") : []), [counted]);
     const planner = agent("planner", (results) => (results ? [] : Array(4).fill("buyer")), [buyer.asTool({})]);
     await inRun(() => Promise.all([openai.run(planner, "shop"), openai.run(planner, "shop")]));
-    assert.deepEqual([...uses.values()], Array(8).fill(6));
+    assert.deepEqual([...uses.values()], [48]);
   },
 
   async "openai-restored-in-its-run"() {
@@ -153,8 +169,8 @@ const cases: Record<string, () => Promise<unknown>> = {
       const { state, interruptions } = await openai.run(buyer, "shop");
       for (const interruption of interruptions) state.approve(interruption);
       saved = state.toString();
-      // A state of release 0.6.0 does not name its carriers.
-      const refusal = await restore(JSON.stringify({ ...state.toJSON(), rootfence: undefined })).catch(String);
+      // The adapter of 0.7.0 saved this field.
+      const refusal = await restore(JSON.stringify({ ...state.toJSON(), rootfence: {} })).catch(String);
       await restore();
       await openai.run(buyer, state);
       return refusal;
@@ -175,24 +191,8 @@ const cases: Record<string, () => Promise<unknown>> = {
   "ai-approved": () => approved(false),
   "ai-approved-and-resumed": () => approved(true),
 
-  "retried-subgraph-asks": () =>
-    inRun(async () => {
-      for (const byId of [true, false])
-        for (const isNested of [true, false])
-          for (const fails of ["between", "later", "before"]) {
-            const again = fails === "before" ? ["draft"] : [];
-            assert.deepEqual(await questions(byId, isNested, fails), [...again, "draft", "pay", "tip"]);
-          }
-    }),
-
-  "answers-without-and-with-ids": () =>
-    inRun(async () => {
-      for (const isNested of [true, false])
-        for (const fails of ["between", "later", "before"]) {
-          const again = fails === "before" ? ["draft"] : [];
-          assert.deepEqual(await questions("but first", isNested, fails), [...again, "draft", "pay", "tip"]);
-        }
-    }),
+  "retried-subgraph-asks": () => compareQuestions(true).then(() => compareQuestions(false)),
+  "answers-without-and-with-ids": () => compareQuestions("but first"),
 
   async "graph-in-a-job"() {
     const ticket = (token: string) =>
@@ -205,7 +205,7 @@ const cases: Record<string, () => Promise<unknown>> = {
       .addSequence({ buy: node(() => tea().then(() => report("between"))), file: node(() => current().use(ticket)) })
       .addEdge(START, "buy")
       .compile();
-    const sealed = await inRun(() => current().job("graph"));
+    const sealed = await inRun(() => current().job("graph", "1"));
     const attempt = () => runs.runJob(sealed, () => graph.invoke({ messages: "shop" }));
     await attempt().catch(attempt);
   },

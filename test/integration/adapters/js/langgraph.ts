@@ -37,20 +37,23 @@ class Scripted extends BaseChatModel {
 }
 
 const schema = z.object({ input: z.string() });
-const failing = new Set(env.MODE === "tool retried" ? ["tea"] : []);
+const failing = new Set(env.MODE === "tool retried" ? ["tea/0"] : []);
 const others = failing.size > 0 ? [toolRetryMiddleware({ initialDelayMs: 0 })] : [];
 const orders = tool(
   async ({ input }) => {
     const answer = await order(input);
     if (failing.delete(input)) throw new Error("a passing fault");
     // The tool runs again from its start when the thread is resumed.
-    if (env.MODE === "again" && input === "tea") interrupt("go on?");
+    if (env.MODE === "again" && input.startsWith("tea")) interrupt("go on?");
     return answer;
   },
   { name: "order", schema },
 );
-const buyer = createAgent({ model: new Scripted("buyer"), tools: [orders], middleware: fenced("buyer", others) });
-const buy = async (item: string) => (await buyer.invoke({ messages: item })).messages.at(-1)?.text;
+async function buy(item: string) {
+  const middleware = fenced(env.MODE === "two turns" ? "buyer" : `buyer ${item}`, others);
+  const buyer = createAgent({ model: new Scripted("buyer"), tools: [orders], middleware });
+  return (await buyer.invoke({ messages: item })).messages.at(-1)?.text;
+}
 const buys = tool(async ({ input }) => (await Promise.all(input.split(" ").map(buy))).join(), {
   name: "buyer",
   schema,
@@ -59,7 +62,7 @@ const planner = createAgent({ model: new Scripted("planner"), tools: [buys], mid
 
 const ticket = (text: string) =>
   fencedNode(async () => {
-    await current().commit("tickets", text);
+    await current().commit("tickets", text, { key: text });
     return {};
   });
 const checkpointer = new MemorySaver();

@@ -1,4 +1,4 @@
-// A desk hands off to a planner, which uses a buyer as a tool.
+// A desk hands off to a planner, which uses buyers as tools.
 import { Agent, type Model, type ModelRequest, RunState, run, setTracingDisabled, tool, Usage } from "@openai/agents";
 import { fenced } from "rootfence/openai-agents";
 import { z } from "zod";
@@ -11,7 +11,7 @@ function scripted(agent: string): Model {
     const calls = (await ask(agent, input)).map(({ id, name, args }) => ({
       type: "function_call" as const,
       callId: id,
-      name,
+      name: name === "buyer" ? args.input : name,
       arguments: JSON.stringify(args),
     }));
     const content = [{ type: "output_text" as const, text: `${agent}-done` }];
@@ -31,11 +31,13 @@ const orders = tool({
   description: "",
   parameters: z.object({ input: z.string().toUpperCase() }),
   // This holds only if the SDK still gives it the parsed arguments.
-  needsApproval: async (_, { input }) => env.MODE === "again" && input === "TEA",
+  needsApproval: async (_, { input }) => env.MODE === "again" && input.startsWith("TEA"),
   execute: ({ input }) => order(input.toLowerCase()),
 });
-const buyer = fenced(new Agent({ name: "buyer", model: scripted("buyer"), tools: [orders] }));
-const planner = fenced(new Agent({ name: "planner", model: scripted("planner"), tools: [buyer.asTool({})] }));
+const buyers = ["tea", "rum"].map((item) =>
+  fenced(new Agent({ name: `buyer ${item}`, model: scripted("buyer"), tools: [orders] })).asTool({ toolName: item }),
+);
+const planner = fenced(new Agent({ name: "planner", model: scripted("planner"), tools: buyers }));
 const desk = fenced(new Agent({ name: "desk", model: scripted("desk"), handoffs: [planner] }));
 
 async function turn(state?: string) {

@@ -1,6 +1,5 @@
 // What the drivers share. The test gives them their settings, plays the model, and hears what they report.
-import { randomUUID } from "node:crypto";
-import { Client, current, RootfenceError, Runs } from "rootfence";
+import { Client, current, fresh, RootfenceError, Runs } from "rootfence";
 
 export const env = process.env as Record<
   "NODE" | "TOKEN" | "ORDERS" | "LLM" | "TEST" | "MODE" | "REDIS" | "BROKEN",
@@ -24,17 +23,19 @@ export async function report(event: string): Promise<void> {
 /** Returns the scripted model's next calls. With none, it has finished. */
 export async function ask(agent: string, messages: unknown): Promise<Call[]> {
   const path = `${new URL(env.TEST).pathname}/model/${agent}`;
-  const init = { method: "POST", body: JSON.stringify(messages), key: randomUUID() };
+  const init = { method: "POST", body: JSON.stringify(messages), key: fresh } as const;
   const answer =
     env.MODE === "fenced model" ? current().fetch("llm", path, init) : fetch(new URL(path, env.TEST), init);
   return (await (await answer).json()) as Call[];
 }
 
-export async function order(item: string): Promise<string> {
+/** The key is the item, and may go on with a slash and a line. */
+export async function order(key: string): Promise<string> {
   if (env.MODE === "tool fails") throw new Error("sold-out");
   const response = await current().fetch("orders", `${new URL(env.TEST).pathname}/orders`, {
     method: "POST",
-    body: item,
+    body: key.split("/")[0],
+    key,
   });
   const text = await response.text();
   await report("ordered");

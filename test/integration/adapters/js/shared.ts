@@ -1,12 +1,12 @@
 // The shared part, with no framework.
 import assert from "node:assert/strict";
 import { inspect } from "node:util";
-import { current, Runs } from "rootfence";
+import { current, fresh, Runs } from "rootfence";
 import { client, env, inRun, main, report, runs } from "./rig.js";
 
 const path = `${new URL(env.TEST).pathname}/orders`;
 const post = async (body: string, more = {}) => {
-  const response = await current().fetch("orders", path, { method: "POST", body, ...more });
+  const response = await current().fetch("orders", path, { method: "POST", body, key: body, ...more });
   await response.text();
   return response.status;
 };
@@ -22,20 +22,25 @@ await main(async () => {
     await inRun(async () => {
       if (round === 1) assert.equal(await post("busy"), 429);
       assert.equal(await post("busy"), 200);
-      await Promise.all([post("tea"), post("tea"), post("jam", { key: "own" })]);
-      assert.equal((await current().commit("tickets", "open")).replayed || round === 1, true);
-      await Promise.all([1, 2].map(() => current().delegate("twin", () => post("rum"))));
+      await Promise.all([post("tea"), post("tea", { key: "tea/2" }), post("jam", { key: "own" })]);
+      assert.equal((await current().commit("tickets", "open", { key: "open" })).replayed || round === 1, true);
+      await Promise.all([1, 2].map((line) => current().delegate("twin", () => post("rum", { key: `rum/${line}` }))));
       const narrow = () => assert.rejects(post("gin"), { reason: "FORBIDDEN" });
       await current().delegate("clerk", narrow, { services: ["tickets"] });
+      // A name that has had its parent's scope gets a narrower one.
+      await current().delegate("twin", narrow, { allow: ["GET /stock"] });
     });
   }
   await inRun(async () => {
-    await assert.rejects(post("another request"), { reason: "KEY_REUSED" });
+    for (const key of [undefined, null, "", 17]) await assert.rejects(post("gin", { key }), invalid);
+    await assert.rejects(current().commit("tickets", "open", undefined as never), invalid);
+    for (const _ of [1, 2]) await post("gum", { key: fresh });
+    await assert.rejects(post("another request", { key: "busy" }), { reason: "KEY_REUSED" });
     await assert.rejects(current().fetch("orders", `${env.TEST}/orders`), invalid);
     await assert.rejects(current().fetch("tickets", path), invalid);
     console.log(inspect([current(), runs], { depth: 9, showHidden: true }));
 
-    const sealed = await current().job("mail");
+    const sealed = await current().job("mail", "1");
     const other = "o".repeat(32);
     await assert.rejects(runs.runJob(undefined, assert.fail), invalid);
     await assert.rejects(new Runs(client, { secrets: [other] }).runJob(sealed, assert.fail), {
@@ -49,7 +54,7 @@ await main(async () => {
   assert.equal(await failing.run(spec, () => post("jam", { key: "own" })), 200);
 
   // The suspension never ends, so only the signal can end this job. It waits, since an agent has begun in it.
-  const late = runs.runJob(await inRun(() => current().job("mail")), async () => {
+  const late = runs.runJob(await inRun(() => current().job("mail", "1")), async () => {
     await current().agent("writer").beforeModel();
     await report("suspend");
     await post("late", { key: "late", signal: AbortSignal.timeout(300) });

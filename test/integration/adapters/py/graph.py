@@ -20,7 +20,7 @@ from rootfence import current
 from rootfence.langgraph import fenced, fenced_node
 
 IS_ASYNC = sys.argv[1:] == ["async"]
-failing = {"tea"} if MODE == "tool retried" else set()
+failing = {"tea/0"} if MODE == "tool retried" else set()
 others = [ToolRetryMiddleware[Any, Any](initial_delay=0)] if failing else []
 
 
@@ -46,33 +46,39 @@ def order_and_ask(input: str) -> str:
     if input in failing:
         failing.remove(input)
         raise RuntimeError("a passing fault")
-    if MODE == "again" and input == "tea":
+    if MODE == "again" and input.startswith("tea"):
         interrupt("go on?")
     return answer
 
 
+def buyer(item: str) -> Any:
+    name = "buyer" if MODE == "two turns" else f"buyer {item}"
+    return create_agent(Scripted(agent="buyer"), [orders], middleware=fenced(name, others))
+
+
 def buy(input: str) -> str:
     """Run a buyer for each item."""
-    return ",".join(buyer.invoke({"messages": [HumanMessage(item)]})["messages"][-1].text for item in input.split())
+    return ",".join(
+        buyer(item).invoke({"messages": [HumanMessage(item)]})["messages"][-1].text for item in input.split()
+    )
 
 
 async def abuy(input: str) -> str:
-    states = await asyncio.gather(*(buyer.ainvoke({"messages": [HumanMessage(item)]}) for item in input.split()))
+    states = await asyncio.gather(*(buyer(item).ainvoke({"messages": [HumanMessage(item)]}) for item in input.split()))
     return ",".join(state["messages"][-1].text for state in states)
 
 
 def ticket(text: str) -> Any:
     def node(state: MessagesState) -> None:
-        current().commit("tickets", text)
+        current().commit("tickets", text, key=text)
 
     async def anode(state: MessagesState) -> None:
-        await current().acommit("tickets", text)
+        await current().acommit("tickets", text, key=text)
 
     return fenced_node(anode if IS_ASYNC else node)
 
 
 orders = StructuredTool.from_function(order_and_ask, name="order")
-buyer = create_agent(Scripted(agent="buyer"), [orders], middleware=fenced("buyer", others))
 buys = StructuredTool.from_function(buy, abuy, name="buyer")
 planner = create_agent(Scripted(agent="planner"), [buys], middleware=fenced("planner"))
 saver = InMemorySaver()

@@ -5,6 +5,7 @@ import itertools
 import os
 import sys
 import threading
+from collections.abc import Callable
 from typing import Any
 from unittest import TestCase
 
@@ -24,19 +25,23 @@ app = Celery(
 run = runs.run(TOKEN, "run", services=SERVICES)
 
 
-def shop(task: Any, then: str = "") -> None:
-    order("tea")
+def shop(task: Any, then: str = "", line: int = 1) -> None:
+    order(f"tea/{line}")
     if then == "forwards":
-        task.apply_async(headers=task.request.headers)
+        task.apply_async(headers=task.request.headers, job_id="forwarded")
     if then == "calls itself":
-        task()
+        task(line=2)
     if then == "fans out":
-        group(buy.si(), buy.si() | group(buy.si(), buy.si())).delay()
+        group(job(1), job(2) | group(job(3), job(4))).delay()
     if then in ("fails", "fans out") and not task.request.retries:
         raise task.retry(countdown=0)
 
 
 buy = app.task(shop, name="buy", bind=True)
+
+
+def job(id: int, then: str = "") -> Any:
+    return buy.si(then).set(job_id=str(id))
 
 
 def work(tasks: int) -> None:
@@ -62,39 +67,56 @@ def eagerly(*canvases: Any) -> None:
 
 
 def eager_retries() -> None:
-    eagerly(buy.si("fails"), group(buy.si("fails"), buy.si("fails")), buy.si("fails") | buy.si("fails"))
+    eagerly(job(1, "fails"), group(job(2, "fails"), job(3, "fails")), job(4, "fails") | job(5, "fails"))
 
 
 def forwarded_headers() -> None:
-    eagerly(buy.si("forwards"))
+    eagerly(job(1, "forwards"))
 
 
 def calls_itself() -> None:
-    eagerly(buy.si("calls itself"))
+    eagerly(job(1, "calls itself"))
 
 
 def groups() -> None:
     with run:
-        buy.delay("fans out")
+        job(1, "fans out").delay()
     work(9)
 
 
 def chords() -> None:
-    pair = [buy.si(), buy.si()]
+    pair = [job(1), job(1)]
     with run:
         for canvas in (
-            chord(pair, buy.si()),
-            buy.si() | group(pair) | buy.si(),
-            chord([buy.si() | buy.si(), buy.si()], buy.si()),
-            buy.si().set(link=buy.si() | chord(pair, buy.si())),
+            chord(pair, job(1)),
+            job(1) | group(pair) | job(1),
+            chord([job(1) | job(1), job(1)], job(1)),
+            job(1).set(link=job(1) | chord(pair, job(1))),
         ):
             with TestCase().assertRaisesRegex(Error, "INVALID.*chord"):
                 canvas.delay()
 
 
+def missing_ids() -> None:
+    """No part of a canvas is sent while one of its later tasks has no id."""
+    with run:
+        for canvas in (
+            buy.si(),
+            buy.si().set(task_id="own"),
+            job(1) | buy.si(),
+            job(1) | job(2) | group(job(3), buy.si()),
+            job(1).set(link=buy.si()),
+            job(1).set(link_error=buy.si()),
+        ):
+            with TestCase().assertRaisesRegex(Error, "INVALID.*needs an id"):
+                canvas.delay()
+        job(9).delay()
+    work(1)
+
+
 def queued_link() -> None:
     with run:
-        (buy.si() | buy.si()).delay()
+        (job(1) | job(2)).delay()
     work(2)
 
 
@@ -118,22 +140,23 @@ def graph_in_a_job() -> None:
 
     nodes = StateGraph(MessagesState).add_sequence([fenced_node(first), fenced_node(second)])
     with run:
-        token = current().job("graph").branch.token()
+        token = current().job("graph", "1").branch.token()
     with runs.work_of(token, "yield").entered():
         nodes.add_edge(START, "first").compile().invoke(MessagesState(messages=[]))
 
 
 def retried_subgraph_asks() -> None:
-    """The person approves a draft, which is ordered once, and refuses to pay. The subgraph fails once on the way."""
+    """A subgraph that fails once must ask and hear in a run just what it does outside, and make its order once."""
     from langchain_core.runnables import RunnableConfig
     from langgraph.checkpoint.memory import InMemorySaver
     from langgraph.graph import START, MessagesState, StateGraph
     from langgraph.types import Command, RetryPolicy, interrupt
 
-    from rootfence.langgraph import fenced_node
+    import rootfence.langgraph  # noqa: F401
 
-    def questions(by_id: bool, is_nested: bool, fails: str) -> list[str]:
+    def questions(buy: Callable[[str], str], by_id: bool, is_nested: bool, fails: str) -> list[str]:
         asked: list[str] = []
+        heard: list[str] = []
         failures = {fails}
 
         def reach(place: str) -> None:
@@ -143,16 +166,16 @@ def retried_subgraph_asks() -> None:
 
         def ask(state: MessagesState) -> None:
             reach("before")
-            assert interrupt("draft") == "yes"
-            order("tea")
+            heard.append(interrupt("draft"))
+            buy(f"tea/{by_id} {is_nested} {fails}")
             reach("between")
-            assert interrupt("pay") == "no"
+            heard.append(interrupt("pay"))
 
         def tip(state: MessagesState) -> None:
             reach("later")
-            assert interrupt("tip") == "never"
+            heard.append(interrupt("tip"))
 
-        nodes = StateGraph(MessagesState).add_sequence([fenced_node(ask), fenced_node(tip)])
+        nodes = StateGraph(MessagesState).add_sequence([ask, tip])
         inner = nodes.add_edge(START, "ask").compile()
         if is_nested:
             inner = StateGraph(MessagesState).add_node("inner", inner).add_edge(START, "inner").compile()
@@ -165,41 +188,42 @@ def retried_subgraph_asks() -> None:
             answer = {"draft": "yes", "pay": "no", "tip": "never"}[asked[-1]]
             given = Command(resume={waiting[0].id: answer} if by_id else answer)
         assert not failures
-        return asked
+        return asked + heard
 
-    with run:
-        for by_id, is_nested, fails in itertools.product((True, False), (True, False), ("between", "later", "before")):
-            again = ["draft"] if fails == "before" else []
-            TestCase().assertEqual(questions(by_id, is_nested, fails), [*again, "draft", "pay", "tip"])
+    for choices in itertools.product((True, False), (True, False), ("between", "later", "before")):
+        plain = questions(str, *choices)
+        with run:
+            TestCase().assertEqual(questions(order, *choices), plain)
 
 
 def answers_with_and_without_ids() -> None:
-    """A subgraph fails once before a question. Each question gets its own answer, whichever answers have an id."""
+    """A subgraph fails once before a question. A run changes nothing, whichever answers have an id."""
     from langchain_core.runnables import RunnableConfig
     from langgraph.checkpoint.memory import InMemorySaver
     from langgraph.graph import START, MessagesState, StateGraph
     from langgraph.types import Command, RetryPolicy, interrupt
 
-    from rootfence.langgraph import fenced_node
+    import rootfence.langgraph  # noqa: F401
 
-    def play(is_async: bool, is_nested: bool, fails: str, *by_id: bool) -> None:
+    def play(buy: Callable[[str], str], is_async: bool, is_nested: bool, fails: str, *by_id: bool) -> list[str]:
         asked: list[str] = []
+        heard: list[str] = []
         failures = {fails}
 
         def ask(question: str) -> None:
             if question in asked and question in failures:
                 failures.clear()
                 raise ConnectionError(question)
-            TestCase().assertEqual(interrupt(question), f"answer to {question}")
+            heard.append(interrupt(question))
 
         def draft(state: MessagesState) -> None:
             ask("draft")
 
         def pay(state: MessagesState) -> None:
             ask("pay")
-            order("tea")
+            buy(f"tea/{is_async} {is_nested} {fails} {by_id}")
 
-        nodes = StateGraph(MessagesState).add_sequence([fenced_node(draft), fenced_node(pay)])
+        nodes = StateGraph(MessagesState).add_sequence([draft, pay])
         inner = nodes.add_edge(START, "draft").compile()
         if is_nested:
             inner = StateGraph(MessagesState).add_node("inner", inner).add_edge(START, "inner").compile()
@@ -211,18 +235,21 @@ def answers_with_and_without_ids() -> None:
             return asyncio.run(graph.ainvoke(given, config)) if is_async else graph.invoke(given, config)
 
         state = invoke(MessagesState(messages=[]))
-        for has_id in by_id:
+        for has_id in [*by_id, True, True, True]:
+            if "__interrupt__" not in state:
+                break
             (waiting,) = state["__interrupt__"]
             asked.append(waiting.value)
             answer = f"answer to {waiting.value}"
             state = invoke(Command(resume={waiting.id: answer} if has_id else answer))
         assert "__interrupt__" not in state
-        TestCase().assertEqual(asked, ["draft", fails, "pay"])
+        return asked + heard
 
     both = (True, False)
-    with run:
-        for choices in itertools.product(both, both, ("draft", "pay"), both, both, both):
-            play(*choices)
+    for choices in itertools.product(both, both, ("draft", "pay"), both, both, both):
+        plain = play(str, *choices)
+        with run:
+            TestCase().assertEqual(play(order, *choices), plain)
 
 
 globals()[sys.argv[1]]()

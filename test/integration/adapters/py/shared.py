@@ -8,7 +8,7 @@ from contextlib import contextmanager, suppress
 
 from rig import PATH, SERVICES, TEST, TOKEN, main, report, runs
 
-from rootfence import AsyncClient, CarrierSpec, Error, Runs, current
+from rootfence import FRESH, AsyncClient, CarrierSpec, Error, Runs, current
 from rootfence.celery import fenced_task
 
 ORDERS = f"{PATH}/orders"
@@ -24,8 +24,8 @@ def refused(reason: str) -> Iterator[None]:
     assert got == reason, got
 
 
-async def post(body: str) -> int:
-    return (await current().arequest("orders", "POST", ORDERS, body=body)).status
+async def post(body: str, key: str = "") -> int:
+    return (await current().arequest("orders", "POST", ORDERS, body=body, key=key or body)).status
 
 
 async def whole() -> None:
@@ -43,18 +43,28 @@ async def whole() -> None:
                 assert await post("busy") == 429
             assert await post("busy") == 200
             await asyncio.gather(
-                post("tea"), post("tea"), work.arequest("orders", "POST", ORDERS, body="jam", key="own")
+                post("tea"), post("tea", "tea/2"), work.arequest("orders", "POST", ORDERS, body="jam", key="own")
             )
-            assert (await work.acommit("tickets", "open")).replayed or first
-            for _ in range(2):
+            assert (await work.acommit("tickets", "open", key="open")).replayed or first
+            for line in range(2):
                 with work.delegate("twin"):
-                    await post("rum")
+                    await post("rum", f"rum/{line}")
             async with work.delegate("clerk", services=["tickets"]):
                 with refused("FORBIDDEN"):
                     await post("gin")
+            # A name that has had its parent's scope gets a narrower one.
+            with work.delegate("twin", allow=["GET /stock"]), refused("FORBIDDEN"):
+                await post("gin")
     async with runs.run(TOKEN, "run", services=SERVICES) as work, AsyncClient(os.environ["NODE"]) as client:
+        for key in (None, ""):
+            with refused("INVALID"):
+                await work.arequest("orders", "POST", ORDERS, body="gin", key=key)
+            with refused("INVALID"):
+                await work.acommit("tickets", "open", key=key)
+        for _ in range(2):
+            work.request("orders", "POST", ORDERS, body="gum", key=FRESH)
         with refused("KEY_REUSED"):
-            await post("another request")
+            await post("another request", "busy")
         with refused("INVALID"):
             work.request("orders", "GET", f"{TEST}/orders")
         with refused("INVALID"):
@@ -73,7 +83,7 @@ async def whole() -> None:
     # The suspension never ends, so only the cancellation can end this job and its thread.
     # It waits, since an agent has begun in it.
     work = runs.work_of(mail.token, "yield")
-    work.agent("writer", "").before_model()
+    work.agent("writer").before_model()
     report("suspend")
     with suppress(TimeoutError):
         await asyncio.wait_for(work.arequest("orders", "POST", ORDERS, body="late", key="late"), 0.3)

@@ -22,8 +22,8 @@ def shop(task: Any, item: str, mode: str = "") -> None:
         raise RuntimeError("a retry was counted")
     order(item)
     if task.name == "buy":
-        order(item)
-        (wrap.si("paper") | post.si("stamp")).delay()
+        order(f"{item}/2")
+        (wrap.si("paper").set(job_id="paper") | post.si("stamp").set(job_id="stamp")).delay()
         if mode == "fails once" and not task.request.retries:
             raise RuntimeError("a passing fault")
 
@@ -34,7 +34,7 @@ def failed(exception: Exception, **_: object) -> None:
 
 def send() -> str:
     with runs.run(TOKEN, "run", services=SERVICES):
-        buy.delay("tea", MODE)
+        buy.apply_async(("tea", MODE), job_id="tea")
     return "sent"
 
 
