@@ -9,6 +9,8 @@ import (
 	"github.com/riverqueue/river"
 	"github.com/riverqueue/river/riverdriver"
 	"github.com/riverqueue/river/rivertype"
+
+	"github.com/rootfence/rootfence/reason"
 )
 
 // NewClient is river.NewClient with fences, of which a client needs one for each service. It takes its workers as an
@@ -21,14 +23,13 @@ func NewClient[TTx any](
 		return nil, err
 	}
 	all, fenced := fenceSet(slices.Clone(fences)), *config
-	rows := func() table { return table{driver.GetExecutor(), fenced.Schema} }
 	// River runs its plugins first to last, and then its middleware.
-	fenced.Plugins = slices.Concat([]rivertype.Plugin{&working{fences: all, rows: rows}},
+	fenced.Plugins = slices.Concat([]rivertype.Plugin{&working{fences: all}},
 		config.Plugins, []rivertype.Plugin{&inserting{fences: all}})
 	if workers != nil {
 		fenced.Workers = workers.wrapped
 	}
-	return river.NewClient(withPilot(driver), &fenced)
+	return river.NewClient(driver, &fenced)
 }
 
 // checkConfig refuses the code that River would run for a job outside its fence.
@@ -82,7 +83,6 @@ type working struct {
 	river.PluginDefaults
 
 	fences fenceSet
-	rows   func() table
 }
 
 func (w *working) Work(ctx context.Context, job *rivertype.JobRow, work func(context.Context) error) error {
@@ -98,10 +98,10 @@ func (w *working) Work(ctx context.Context, job *rivertype.JobRow, work func(con
 		return own.around(work)(ctx)
 	}
 	d, verdict := fence.deliver(ctx, job)
-	if d != nil {
-		verdict = d.work(ctx, markingUnreadable(own.decode, own.around(work)))
+	if d == nil {
+		return verdict
 	}
-	return fence.orHeir(ctx, w.rows(), job, d, verdict)
+	return d.work(ctx, markingUnreadable(own.decode, own.around(work)))
 }
 
 // inserting gives jobs their carriers.
@@ -115,29 +115,23 @@ func (i *inserting) InsertMany(ctx context.Context, jobs []*rivertype.JobInsertP
 	insert func(context.Context) ([]*rivertype.JobInsertResult, error),
 ) ([]*rivertype.JobInsertResult, error) {
 	for _, job := range jobs {
-		if _, err := i.fences.of(job.Kind); err != nil {
+		fence, err := i.fences.of(job.Kind)
+		if err != nil {
 			return nil, err
 		}
+		if fence != nil && job.UniqueKey != nil {
+			// One row would stand for several carriers, which are stopped and rebound separately.
+			// See journal/river-jobs-are-unique-by-key.md.
+			return nil, reason.Invalid.Errorf("a fenced job of kind %q cannot have UniqueOpts; remove them, and put "+
+				"what identifies the job in the key of riverguard.WithParent, since jobs with the same parent, key, "+
+				"kind and arguments act once; insert a job that several agents share under their common parent",
+				job.Kind)
+		}
 	}
-	unique := uniqueJobs{}
 	for _, fence := range i.fences {
-		if err := fence.attachCarriers(ctx, jobs, unique); err != nil {
+		if err := fence.attachCarriers(ctx, jobs); err != nil {
 			return nil, err
 		}
 	}
-	results, err := insert(context.WithValue(ctx, uniqueJobsKey{}, unique))
-	if err != nil {
-		return nil, err
-	}
-	for _, result := range results {
-		if result == nil || !result.UniqueSkippedAsDuplicate { // InsertManyFast has no results.
-			continue
-		}
-		if fence, _ := i.fences.of(result.Job.Kind); fence != nil {
-			if err := fence.checkStandIn(ctx, result.Job); err != nil {
-				return nil, inWorker(ctx, err)
-			}
-		}
-	}
-	return results, nil
+	return insert(ctx)
 }

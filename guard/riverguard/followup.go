@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/riverqueue/river"
+
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -80,8 +82,11 @@ func (f *Fence) spawnNow(ctx context.Context, c carrier) error {
 		return refused(err)
 	}
 	own := spawned[0]
-	if own.Parent, own.Args = c.Parent, c.Args; own.Args != nil {
+	if own.Args = c.Args; own.Args != nil {
 		own.Version = extendedVersion
 	}
-	return changeCarrier(ctx, own)
+	if err := river.MetadataSet(ctx, CarrierKey, own); err != nil {
+		return err
+	}
+	return river.JobSnooze(0) // The row must name the carrier before anything is done under it.
 }

@@ -37,13 +37,14 @@ type parentKey struct{}
 // key names the request that enqueues, as an idempotency key does. Jobs with the same
 // parent, key, kind and arguments are one carrier and one effect, whenever they are
 // scheduled for. So an insert may be repeated, and work that should happen twice needs two keys.
+// The key takes the place of River's UniqueOpts, which a fenced job cannot have.
 func WithParent(ctx context.Context, token, key string) context.Context {
 	return context.WithValue(ctx, parentKey{}, parent{token, key})
 }
 
-// attachCarriers spawns a carrier for each job, and puts it into the job's metadata. It adds to unique.
+// attachCarriers spawns a carrier for each job, and puts it into the job's metadata.
 // If a spawn is refused no job is inserted, and the error has the reason.
-func (f *Fence) attachCarriers(ctx context.Context, all []*rivertype.JobInsertParams, unique uniqueJobs) error {
+func (f *Fence) attachCarriers(ctx context.Context, all []*rivertype.JobInsertParams) error {
 	exempt := func(job *rivertype.JobInsertParams) bool { return f.exempts(job.Kind) }
 	jobs := slices.DeleteFunc(slices.Clone(all), exempt)
 	if len(jobs) == 0 {
@@ -62,15 +63,12 @@ func (f *Fence) attachCarriers(ctx context.Context, all []*rivertype.JobInsertPa
 	if f.spawnsLater(ctx, err) {
 		carriers, err = f.unspawned(p.token, specs)
 	}
-	if err == nil {
-		err = f.scopeUniqueKeys(ctx, p.token, jobs, carriers, unique)
-	}
 	if err != nil {
 		return inWorker(ctx, fmt.Errorf("no job was inserted: %w", err))
 	}
 	for i, job := range jobs {
 		// Metadata that was copied from another job says nothing about this one's carrier.
-		for _, key := range []string{usedKeysKey, ReceiptKey, heirsKey, takenKey} {
+		for _, key := range []string{usedKeysKey, ReceiptKey} {
 			delete(metadata[i], key)
 		}
 		if metadata[i][CarrierKey], err = json.Marshal(carriers[i]); err != nil {

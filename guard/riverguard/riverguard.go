@@ -72,11 +72,10 @@ type carrier struct {
 	ID      string `json:"id"`
 	Token   string `json:"token,omitempty"`
 	Sealed  string `json:"sealed,omitempty"`
-	// Parent is the id of a unique job's parent.
-	Parent string `json:"parent,omitempty"`
 	// Spawn is set until the carrier has been spawned. Until then ID is empty, and Sealed is the parent's token.
 	Spawn *lateSpawn `json:"spawn,omitempty"`
-	// Args are an heir's arguments, if they differ from the row's.
+	// Args serves stored jobs. Release 0.7.0 passed a unique job from a stopped carrier to that of a duplicate, and
+	// kept the duplicate's arguments here. The row's are those of the stopped carrier, and must not be worked.
 	Args json.RawMessage `json:"args,omitempty"`
 }
 

@@ -1,6 +1,6 @@
 # A duplicate whose scope forbids a unique job keeps it from later duplicates
 
-Status: open.
+Status: fixed, by [refusing unique jobs](../../river-jobs-are-unique-by-key.md). The rest of this entry is from before that.
 
 **Found by** a tester of the connectors, by reading. Three agents inserted one unique job, and the first was stopped. The job passed to the second, whose scope forbade its kind. Each attempt got `FORBIDDEN`, and River discarded the job, although the third agent could have run it.
 

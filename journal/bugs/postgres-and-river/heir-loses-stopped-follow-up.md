@@ -1,6 +1,6 @@
 # A unique River job that passes to a live duplicate completes without its follow-up
 
-Status: open.
+Status: fixed, by [refusing unique jobs](../../river-jobs-are-unique-by-key.md). The rest of this entry is from before that.
 
 **Found by** a tester of the connectors. Two agents inserted one unique job with equal arguments. Its first resumable step scheduled a follow-up, and its second step failed before `Act`. The first agent was then stopped. The job passed to the live agent's duplicate, acted and completed, but its follow-up was cancelled and never inserted again. Nothing reported an error for the live agent's job. The guide says that such a job passes to the next live parent, and a stop must leave a live sibling's work whole. If the first step fails instead, the follow-up runs.
 

@@ -1,6 +1,6 @@
 # A unique job never passes to a duplicate beyond its 200th heir
 
-Status: open.
+Status: fixed, by [refusing unique jobs](../../river-jobs-are-unique-by-key.md). The rest of this entry is from before that.
 
 **Found by** the fixer of [the unbounded list of heirs](stopped-heirs-delay-unique-job.md). If the job's first parent and the next 200 are all stopped, the job is cancelled, although a later parent is live.
 

@@ -1,6 +1,6 @@
 # A rebound agent's unique job ran twice
 
-Status: fixed in part.
+Status: fixed, by [refusing unique jobs](../../river-jobs-are-unique-by-key.md). The rest of this entry is from before that.
 
 Found by a tester of the connectors. An agent and its queued unique job were rebound. The agent inserted the job again, and both ran.
 
@@ -15,6 +15,6 @@ It looks with an insert in a savepoint of the caller's transaction, which [the g
 
 **Cost.** Only a rebound parent's unique inserts pay: one call to the cluster, a savepoint and a job id for each other root, and one more call for each job found. A cluster of 0.6.0 cannot answer, and the job then runs twice as before.
 
-**What stays open.** A carrier that never had the job's first root does not know where to look. To search the keys of all roots would ask the cluster about every root's copy of a common job, at each insert. test/cases/connectors/new-helper-repeats-rebound-unique-job.py shows it.
+**What this first fix left.** A carrier that never had the job's first root does not know where to look. To search the keys of all roots would ask the cluster about every root's copy of a common job, at each insert. test/cases/connectors/new-helper-repeats-rebound-unique-job.py shows it.
 
 **Test.** test/cases/connectors/rebound-parents-unique-job-runs-twice.py.

@@ -1,6 +1,6 @@
 # A stopped carrier's unique job swallowed a live sibling's insert
 
-Status: fixed in part.
+Status: fixed, by [refusing unique jobs](../../river-jobs-are-unique-by-key.md). The rest of this entry is from before that.
 
 Found by a tester of the connectors. An agent inserted a unique job and was stopped. A sibling's equal insert then succeeded as a duplicate of that job, which was cancelled, so the effect never happened.
 
@@ -23,6 +23,6 @@ An heir brings its own arguments if they differ, since the first ones came from 
 
 **Cost.** One more write for the first duplicate of each parent, and one before a revoked unique job is cancelled. The pilot is an internal interface of River. A worker of 0.6.0 knows no heirs and cancels the job, and it fails a job whose heir has other arguments, which River then retries.
 
-**What stays open.** A row keeps [only 200 heirs](late-duplicate-leaves-no-heir.md).
+**What this first fix left.** A row keeps [only 200 heirs](late-duplicate-leaves-no-heir.md).
 
 **Test.** test/cases/connectors/later-stop-loses-siblings-unique-job.py, and test/integration/river/heirs_test.go.

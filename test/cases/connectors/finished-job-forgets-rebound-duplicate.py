@@ -1,8 +1,8 @@
-# mark: open
-"""A duplicate that was rebound with its parent must count for that parent's inserts, also once the job has completed.
+# mark: fixed
+"""A shared job that was rebound with its parent must count for later inserts, also once it has completed.
 
-Two agents insert a unique job, and the second is rebound with its duplicate. The job completes, and the second agent
-inserts it again. With --control that insert comes before the job is worked.
+The unique jobs of two agents are refused, and their team inserts the job. The team, the second agent and the job are
+rebound. The job completes, and the second agent asks again. With --control it asks before the job is worked.
 """
 
 from dbrig import CONTROL, Broken, run
@@ -13,18 +13,17 @@ from patience import PATIENCE
 
 def scene(rig):
     queue = Queue(rig)
-    root = queue.root("run")
-    first, second = queue.spawn(root, "first"), queue.spawn(root, "second")
-    queue.insert(first["token"], "turn-1", "acme", UNIQUE="1")
-    queue.insert(second["token"], "turn-1", "acme", UNIQUE="1")
-    duplicate = queue.pg.sql("SELECT metadata #>> '{rootfence_heirs,0,id}' FROM river_job")
+    team, first, second = queue.team("first", "second")
+    queue.insert_once(first, "acme", team)
+    job = queue.carrier(queue.insert_once(second, "acme", team))
     queue.root("next")
-    rig.cli("rebind", second["id"], duplicate, "--to-root", "next", "--to-epoch", "1")
-    if not CONTROL and (states := queue.work(PATIENCE)) != ["completed"]:
-        raise Broken(f"the job is {states}")
-    again = queue.insert(second["token"], "turn-2", "acme", UNIQUE="1")
-    states = queue.work(PATIENCE) if CONTROL else queue.drain(PATIENCE)
-    return queue.done() != ["acme"], f"the last insert gave {again}; jobs: {states}; invoices: {queue.done()}"
+    rig.cli("rebind", team["id"], second["id"], job, "--to-root", "next", "--to-epoch", "1")
+    if not CONTROL and set(states := queue.work(PATIENCE)) != {"completed"}:
+        raise Broken(f"the jobs are {states}")
+    queue.insert_once(second, "acme", team)
+    if CONTROL:
+        queue.work(0)
+    return queue.verdict("acme")
 
 
 run(scene)

@@ -1,8 +1,8 @@
-# mark: open
-"""A unique job that passes to a live duplicate must still get its follow-up.
+# mark: fixed
+"""A shared job must get its follow-up, although the agent that asked for it first is stopped.
 
-Its first resumable step enqueues a follow-up for later, its second fails, and `looper` is stopped before the retry.
-The stop takes the follow-up. The job then completes for `sibling`. With --control the first step fails.
+The unique jobs of two agents are refused, and their team inserts the job. Its first resumable step enqueues a follow-up
+for later, its second fails, and `looper` is stopped before the retry. With --control the first step fails.
 """
 
 from dbrig import CONTROL, run, wait
@@ -39,19 +39,19 @@ func (muchLater) NextRetry(*rivertype.JobRow) time.Time { return time.Now().Add(
 def scene(rig):
     source = SOURCE.replace("//BEFORE ACT", STEPS).replace("river.Config{}", "river.Config{RetryPolicy: muchLater{}}")
     queue = Queue(rig, source.replace("Fence{", "Fence{HandlersHaveNoEffects: true, ") + RETRY)
-    root = queue.root("run")
-    looper, sibling = queue.spawn(root, "looper"), queue.spawn(root, "sibling")
+    team, looper, sibling = queue.team("looper", "sibling")
     for agent in (looper, sibling):
-        queue.insert(agent["token"], "order", "acme", UNIQUE="1")
+        queue.insert_once(agent, "acme", team)
     queue.work(0, FAILS="remind" if CONTROL else "bill")
-    wait(lambda: queue.pg.sql("SELECT cardinality(errors) FROM river_job WHERE id = 1"), PATIENCE, "the first failure")
-    rig.cli("revoke", "--carrier", looper["id"], "--reason", "it loops", "--yes")
+    failed = "SELECT count(*) FROM river_job WHERE state = 'retryable'"
+    wait(lambda: queue.pg.sql(failed) == "2", PATIENCE, "the first failure of both twins")
+    queue.stop(looper["id"])
     open(f"{queue.program}.go-on", "w").close()
-    queue.pg.sql("UPDATE river_job SET state = 'available', scheduled_at = now() WHERE id = 1")
-    wait(lambda: "acme" in queue.done(), PATIENCE, "the job's effect")
+    queue.pg.sql("UPDATE river_job SET state = 'available', scheduled_at = now() WHERE id <= 2")
+    completed = "SELECT count(*) FROM river_job WHERE state = 'completed'"
+    wait(lambda: queue.pg.sql(completed) == "2", PATIENCE, "the end of both twins")
     queue.pg.sql("UPDATE river_job SET state = 'available', scheduled_at = now() WHERE state = 'scheduled'")
-    states = queue.drain(PATIENCE)
-    return "reminder" not in queue.done(), f"jobs: {states}; invoices: {queue.done()}"
+    return queue.verdict("acme", "reminder")
 
 
 run(scene)

@@ -1,12 +1,14 @@
 # mark: fixed
-"""A unique job that passes to a duplicate with other arguments must do all of its steps for those arguments.
+"""A live agent's job must do all of its steps, whichever a stopped sibling's job of that kind has done.
 
-The job is unique by its kind. Its first step is done for `looper`, its second fails, and `looper` is stopped before
-the retry. With --control the first step fails.
+Jobs that are unique by their kind are refused, so each agent inserts its own. The first step is done for `looper`, the
+second fails, and `looper` is stopped before the retry. With --control the first step fails.
 """
 
 from dbrig import CONTROL, run, wait
 from riverrig import SOURCE, Queue
+
+from patience import PATIENCE
 
 STEPS = """_ = act
 for _, step := range []string{"reserve", "ship"} {
@@ -23,15 +25,13 @@ return nil"""
 
 def scene(rig):
     queue = Queue(rig, SOURCE.replace("//BEFORE ACT", STEPS).replace("ByArgs:", "ByQueue:"))
-    root = queue.root("run")
-    looper, sibling = queue.spawn(root, "looper"), queue.spawn(root, "sibling")
-    queue.insert(looper["token"], "order", "acme", UNIQUE="1")
-    queue.insert(sibling["token"], "order", "globex", UNIQUE="1")
+    _, looper, sibling = queue.team("looper", "sibling")
+    queue.insert_once(looper, "acme")
+    queue.insert_once(sibling, "globex")
     queue.work(0, WHOLE="1", FAILS="reserve" if CONTROL else "ship")
-    wait(lambda: queue.pg.sql("SELECT cardinality(errors) FROM river_job"), 30, "the first failure")
+    wait(lambda: queue.pg.sql("SELECT cardinality(errors) FROM river_job WHERE id = 1"), PATIENCE, "the first failure")
     rig.cli("revoke", "--carrier", looper["id"], "--reason", "it loops", "--yes", ok=None)
-    states, done = queue.drain(30), queue.done()
-    return "ship:globex" in done and "reserve:globex" not in done, f"jobs: {states}; steps: {done}"
+    return queue.verdict("reserve:globex", "ship:globex", *([] if CONTROL else ["reserve:acme"]))
 
 
 run(scene)

@@ -1,8 +1,8 @@
 # mark: fixed
-"""A unique job whose carrier is stopped before it has acted must pass to a live duplicate, also in its last attempt.
+"""A shared job must act, although the agent that asked for it first is stopped during its last attempt.
 
-The job has one attempt, and its kind is not in OnlyAct. It inserts a follow-up before its Act, meets the stop there,
-and returns Finished, as the guide says. With --control the job has two attempts.
+The unique jobs of two agents are refused, and their team inserts the job. It has one attempt, and its kind is not in
+OnlyAct. It inserts a follow-up after the stop, and then acts. With --control the job has two attempts.
 """
 
 from dbrig import CONTROL, run
@@ -22,16 +22,14 @@ STEPS = """if job.Args.Customer == "acme" {
 
 def scene(rig):
     queue = Queue(rig, SOURCE.replace("//BEFORE ACT", STEPS))
-    root = queue.root("run")
-    looper, sibling = queue.spawn(root, "looper"), queue.spawn(root, "sibling")
+    team, looper, sibling = queue.team("looper", "sibling")
     for agent in (looper, sibling):
-        queue.insert(agent["token"], "order", "acme", UNIQUE="1", ATTEMPTS="2" if CONTROL else "1")
+        queue.insert_once(agent, "acme", team, ATTEMPTS="2" if CONTROL else "1")
     queue.work(0, WHOLE="1")
     rig.await_log("worker", "thinking")
     rig.cli("revoke", "--carrier", looper["id"], "--reason", "it loops", "--yes", "--wait", "1s", ok=None)
     open(f"{queue.program}.go-on", "w").close()
-    states = queue.drain(25)
-    return "acme" not in queue.done(), f"jobs: {states}; invoices: {queue.done()}"
+    return queue.verdict("acme", "follow-up")
 
 
 run(scene)

@@ -1,7 +1,8 @@
 # mark: fixed
-"""A live carrier's unique job must be worked, although a sibling that had inserted an equal one is then stopped.
+"""A job that a live agent shares must be worked once, although a sibling that had asked for it is then stopped.
 
-`looper` and `sibling` insert the job, and only then is `looper` stopped. With --control `sibling` inserts first.
+The unique jobs of `looper` and `sibling` are refused, and their team inserts the job. Only then is `looper` stopped.
+With --control `sibling` asks first.
 """
 
 from dbrig import CONTROL, run
@@ -10,13 +11,12 @@ from riverrig import Queue
 
 def scene(rig):
     queue = Queue(rig)
-    root = queue.root("run")
-    looper, sibling = queue.spawn(root, "looper"), queue.spawn(root, "sibling")
+    team, looper, sibling = queue.team("looper", "sibling")
     for agent in (sibling, looper) if CONTROL else (looper, sibling):
-        queue.insert(agent["token"], "order", "acme", UNIQUE="1")
-    rig.cli("revoke", "--carrier", looper["id"], "--reason", "it loops", "--yes")
-    states = queue.work()
-    return queue.done() != ["acme"], f"jobs: {states}; invoices: {queue.done()}"
+        queue.insert_once(agent, "acme", team)
+    queue.stop(looper["id"])
+    queue.work(0)
+    return queue.verdict("acme")
 
 
 run(scene)

@@ -1,39 +1,25 @@
 # mark: fixed
-"""A live agent's duplicate of a unique job must be worked, although the job's own parent follows KEY_REUSED's advice.
+"""A shared job whose carrier was stopped must be worked once under a new key, although the agent that asks is stopped.
 
-`first` and `live` insert the job, and the job's carrier is stopped. `first` inserts it again, is told to cancel the
-job and to insert again, does so, and is stopped. With --control `first` does not insert again.
+The unique jobs of `first` and `live` are refused, and their team inserts the job. Its carrier is stopped. Both ask again
+with a new key, and `first` is stopped. With --control `first` does not ask again.
 """
 
-from dbrig import CONTROL, Broken, run
-from riverrig import SOURCE, Queue
-
-CANCEL = """if os.Args[1] == "cancel" {
-	must(must(riverguard.NewClient(driver, config, nil, fence)).JobCancel(ctx, 1))
-	return
-}
-if os.Args[1] == "insert" {"""
+from dbrig import CONTROL, run
+from riverrig import Queue
 
 
 def scene(rig):
-    queue = Queue(rig, SOURCE.replace('if os.Args[1] == "insert" {', CANCEL))
-    root = queue.root("run")
-    first, live = queue.spawn(root, "first"), queue.spawn(root, "live")
+    queue = Queue(rig)
+    team, first, live = queue.team("first", "live")
     for agent in (first, live):
-        queue.insert(agent["token"], "order", "acme", UNIQUE="1")
-    job = queue.pg.sql("SELECT metadata #>> '{rootfence_carrier,id}' FROM river_job")
-    rig.cli("revoke", "--carrier", job, "--reason", "it is wrong", "--yes")
-    try:
-        if not CONTROL:
-            queue.insert(first["token"], "order-2", "acme", UNIQUE="1")
-    except Broken as error:
-        if "cancel that job" not in str(error):
-            raise
-        queue.run("cancel")
-        queue.insert(first["token"], "order-2", "acme", UNIQUE="1")
-    rig.cli("revoke", "--carrier", first["id"], "--reason", "it loops", "--yes")
-    states = queue.work()
-    return queue.done() != ["acme"], f"jobs: {states}; invoices: {queue.done()}"
+        job = queue.carrier(queue.insert_once(agent, "acme", team))
+    queue.stop(job)
+    for agent in (live,) if CONTROL else (live, first):
+        queue.insert_once(agent, "acme", team, "invoice acme, again")
+    queue.stop(first["id"])
+    queue.work(0)
+    return queue.verdict("acme")
 
 
 run(scene)

@@ -1,22 +1,15 @@
 # mark: by-hand
-"""A unique job whose token the cluster no longer accepts must not swallow a live parent's insert in silence.
+"""A job whose token the cluster no longer accepts must not swallow a live parent's insert.
 
-`first` inserts the job, and the token key is rotated. `live` inserts a duplicate before the old key is retired, and
-`first` inserts one afterwards, with its new token. If it gets KEY_REUSED, it follows the advice. Then a worker starts.
-With --control `live` does not insert.
+Each unique job is refused. The team inserts the job for `first`, and the token key is rotated. `live` asks before the old
+key is retired, and `first` asks afterwards, both with new tokens. Then a worker starts. With --control `live` does not ask.
 """
 
 import os
 import signal
 
 from dbrig import CONTROL, Broken, post, run, wait
-from riverrig import SOURCE, Queue
-
-CANCEL = """if os.Args[1] == "cancel" {
-	must(must(riverguard.NewClient(driver, config, nil, fence)).JobCancel(ctx, 1))
-	return
-}
-if os.Args[1] == "insert" {"""
+from riverrig import Queue
 
 
 def rotate(rig, step):
@@ -32,29 +25,20 @@ def rotate(rig, step):
 
 
 def scene(rig):
-    queue = Queue(rig, SOURCE.replace('if os.Args[1] == "insert" {', CANCEL))
-    first = queue.spawn(queue.root("run"), "first")
-    queue.insert(first["token"], "order", "acme", UNIQUE="1", ATTEMPTS="2")
+    queue = Queue(rig)
+    team, first = queue.team("first")
+    queue.insert_once(first, "acme", team, ATTEMPTS="2")
     rotate(rig, "add")
     rotate(rig, "use")
-    root = queue.root("run")
-    first, live = queue.spawn(root, "first"), queue.spawn(root, "live")
+    team, first, live = queue.team("first", "live")
     if not CONTROL:
-        queue.insert(live["token"], "order", "acme", UNIQUE="1")
+        queue.insert_once(live, "acme", team)
     rotate(rig, "retire")
-    try:
-        got = queue.insert(first["token"], "order-2", "acme", UNIQUE="1")
-    except Broken as error:
-        if "cancel that job" not in str(error):
-            raise
-        queue.run("cancel")
-        queue.insert(first["token"], "order-2", "acme", UNIQUE="1")
-        got = "KEY_REUSED"
+    queue.insert_once(first, "acme", team)
     states = queue.work(40)
     if not set(states) <= {"completed", "cancelled", "discarded"}:
-        raise Broken(f"the job has not ended: {states}")
-    error = queue.pg.sql("SELECT errors[1] ->> 'error' FROM river_job WHERE id = 1")
-    return queue.done() != ["acme"], f"the insert gave {got}; jobs: {states}; invoices: {queue.done()}; {error}"
+        raise Broken(f"the jobs have not ended: {states}")
+    return queue.accepted_unique or queue.done() != ["acme"], f"jobs: {states}; invoices: {queue.done()}"
 
 
 run(scene)

@@ -111,7 +111,7 @@ func main() {
 		options := &river.InsertOpts{UniqueOpts: river.UniqueOpts{ByArgs: os.Getenv("UNIQUE") != ""}}
 		fmt.Sscan(os.Getenv("ATTEMPTS"), &options.MaxAttempts)
 		got := must(queue.Insert(riverguard.WithParent(ctx, os.Args[2], os.Args[3]), invoice{os.Args[4]}, options))
-		fmt.Printf(`{"job": %d, "duplicate": %t}`, got.Job.ID, got.UniqueSkippedAsDuplicate)
+		fmt.Printf(`{"job": %d}`, got.Job.ID)
 		return
 	}
 	db := must(pgguard.Open(ctx, pool, c, "invoices"))
@@ -131,6 +131,7 @@ class Queue:
         rig.cluster("--services", "invoices", "--partitions", "1", "--shards", "2")
         key = rig.cli("key", "create", "queue", "--role", "service:invoices").split()[-1]
         rig.env.update(URLS=",".join(n["url"] for n in rig.nodes), KEY=key)
+        self.accepted_unique = False
         self.run("migrate")
         self.pg.sql("CREATE TABLE done (customer text)")
 
@@ -139,7 +140,7 @@ class Queue:
             [self.program, *args], capture_output=True, text=True, env={**self.rig.env, **env}, timeout=PATIENCE
         )
         if done.returncode:
-            raise Broken(f"{args[0]}: {done.stderr[-400:]}")
+            raise Broken(f"{args[0]}: {done.stderr[-600:]}")
         return done.stdout
 
     def root(self, name):
@@ -151,6 +152,40 @@ class Queue:
 
     def insert(self, token, key, customer, **env):
         return json.loads(self.run("insert", token, key, customer, **env))
+
+    def insert_once(self, asker, customer, parent=None, key=None, **env):
+        """The asker's unique job must be refused. It is then inserted as the guide says, under a key that names it.
+
+        Its parent is the asker, or else the common parent of the agents that share the job.
+        """
+        rows = self.pg.sql("SELECT count(*) FROM river_job")
+        try:
+            self.insert(asker["token"], "order", customer, UNIQUE="1", **env)
+            self.accepted_unique = True
+        except Broken as refusal:
+            if "cannot have UniqueOpts" not in str(refusal) or "INVALID" not in str(refusal):
+                raise
+            self.accepted_unique |= self.pg.sql("SELECT count(*) FROM river_job") != rows
+        return self.insert((parent or asker)["token"], key or f"invoice {customer}", customer, **env)
+
+    def team(self, *names):
+        """Returns a common parent under the root `run`, and its agents of those names."""
+        team = self.spawn(self.root("run"), "team")
+        return team, *(self.spawn(team["token"], name) for name in names)
+
+    def carrier(self, inserted):
+        return self.pg.sql(
+            f"SELECT metadata #>> '{{rootfence_carrier,id}}' FROM river_job WHERE id = {inserted['job']}"
+        )
+
+    def stop(self, carrier):
+        self.rig.cli("revoke", "--carrier", carrier, "--reason", "it loops", "--yes")
+
+    def verdict(self, *want):
+        """Once the jobs have ended, the table must have exactly those rows."""
+        states, done = self.drain(PATIENCE), sorted(self.done())
+        wrong = self.accepted_unique or done != sorted(want) or not set(states) <= {"completed", "cancelled"}
+        return wrong, f"jobs: {states[:8]}; invoices: {done}; a unique job was accepted: {self.accepted_unique}"
 
     def work(self, seconds=30, **env):
         """Starts a worker, and returns the jobs' states once all have ended, or after that time."""

@@ -1,8 +1,8 @@
 # mark: fixed
-"""A live agent's duplicate of a unique job must be worked, although its earlier duplicate was stopped.
+"""A job that a live agent shares must be worked once, although the carrier of its earlier insert was stopped.
 
-Three agents insert the job. The job's carrier and the duplicate of `live` are stopped, and `live` inserts it again with
-another key. Then `third` is stopped. With --control the earlier duplicate of `live` is not stopped.
+The unique jobs of three agents are refused, and their team inserts the job. `first` and the job's carrier are stopped, and
+`live` asks again with a new key. Then `third` is stopped. With --control the carrier is not stopped, and the key is the same.
 """
 
 from dbrig import CONTROL, run
@@ -11,21 +11,16 @@ from riverrig import Queue
 
 def scene(rig):
     queue = Queue(rig)
-    root = queue.root("run")
-    first, live, third = (queue.spawn(root, name) for name in ("first", "live", "third"))
-
-    def stop(carrier):
-        rig.cli("revoke", "--carrier", carrier, "--reason", "it is wrong", "--yes")
-
+    team, first, live, third = queue.team("first", "live", "third")
     for agent in (first, live, third):
-        queue.insert(agent["token"], "order", "acme", UNIQUE="1")
-    stop(first["id"])
+        job = queue.carrier(queue.insert_once(agent, "acme", team))
+    queue.stop(first["id"])
     if not CONTROL:
-        stop(queue.pg.sql("SELECT metadata #>> '{rootfence_heirs,0,id}' FROM river_job"))
-    queue.insert(live["token"], "order-2", "acme", UNIQUE="1")
-    stop(third["id"])
-    states = queue.work()
-    return queue.done() != ["acme"], f"jobs: {states}; invoices: {queue.done()}"
+        queue.stop(job)
+    queue.insert_once(live, "acme", team, None if CONTROL else "invoice acme, again")
+    queue.stop(third["id"])
+    queue.work(0)
+    return queue.verdict("acme")
 
 
 run(scene)

@@ -1,5 +1,8 @@
 # mark: fixed
-"""A unique job must run once, if a rebound agent and its own new child both insert it. With --control nothing is rebound."""
+"""A job must run once, if a rebound agent and its own new child both ask for it.
+
+Their unique jobs are refused, and the agent inserts the job under its key. With --control nothing is rebound.
+"""
 
 from dbrig import CONTROL, run
 from riverrig import Queue
@@ -12,11 +15,10 @@ def scene(rig):
         queue.root("next")
         rig.cli("rebind", agent["id"], "--to-root", "next", "--to-epoch", "1")
         rig.revoke("run")
-    queue.insert(agent["token"], "turn-1", "acme", UNIQUE="1")
-    queue.insert(queue.spawn(agent["token"], "helper")["token"], "turn-2", "acme", UNIQUE="1")
-    states = queue.work()
-    ids = queue.pg.sql("SELECT metadata #>> '{rootfence_carrier,id}' FROM river_job").split()
-    return queue.done() != ["acme"], f"jobs: {ids} {states}; invoices: {queue.done()}"
+    queue.insert_once(agent, "acme")
+    queue.insert_once(queue.spawn(agent["token"], "helper"), "acme", agent)
+    queue.work(0)
+    return queue.verdict("acme")
 
 
 run(scene)

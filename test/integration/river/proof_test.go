@@ -143,20 +143,3 @@ func TestATwinDoesNotRepeatARunThatFailed(t *testing.T) {
 		r.reaches(twin, fmt.Sprintf("state = 'cancelled' AND errors::text LIKE '%%job %d%%'", first))
 	}
 }
-
-func TestAUniqueJobOfALiveRootOutlivesAnothersRevoke(t *testing.T) {
-	r := start(t)
-	unique := &river.InsertOpts{UniqueOpts: river.UniqueOpts{ByArgs: true}}
-	doomed, live := r.enqueue(r.agent("doomed"), "acme", unique), r.Root("live", 2, service)
-	job := r.enqueue(live[0], "acme", unique)
-	if again := r.enqueue(live[1], "acme", unique); again != job {
-		t.Errorf("one root inserted the jobs %d and %d", job, again)
-	}
-	r.Acknowledge("doomed")
-	r.plainWorker(succeed)
-	r.reaches(doomed, cancelledAsRevoked)
-	r.reaches(job, "finalized_at IS NOT NULL")
-	r.ran(1)
-	r.Acknowledge("live")
-	r.Certified("live", r.carrier(job), certificate.AcceptedBeforeCut, 1)
-}
