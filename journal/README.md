@@ -126,7 +126,9 @@ One entry for each design decision: the problem, the options with their figures,
 - [The proxy passes a request exactly, or refuses it](proxy-passes-exactly.md)
 - [Fencing PostgreSQL transactions and River jobs](postgres-and-river.md)
 - [Who may void an attempt, in PostgreSQL, River and the SDKs](who-may-void-an-attempt.md)
+- [A River job is unique by its key, and UniqueOpts is refused](river-jobs-are-unique-by-key.md)
 - [Carriers on Temporal](temporal.md)
+- [A detached child gets its carrier in the task that starts it](a-detached-child-starts-in-its-task.md)
 - [Adapters for agent frameworks and queues](framework-adapters.md)
 - [What survives a retry in each framework](what-survives-a-retry.md)
 - [Slots for subgraphs](slots-for-subgraphs.md)

@@ -1,32 +1,61 @@
 package temporalguard
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
+	"go.temporal.io/sdk/temporal"
 	"go.temporal.io/sdk/workflow"
+
+	"github.com/rootfence/rootfence/reason"
 )
 
-// startOverdue starts the children with the policy ABANDON that only a suspension has kept from starting, since the
-// run's close would lose them. They get their carriers after the resume, and their activities wait for that.
-// To stay open until the resume would accept signals that the workflow's code will never read.
-func (c *workflowCalls) startOverdue(ctx workflow.Context) {
-	if len(c.overdue) == 0 || !c.has(ctx, "rootfence-starts-detached", "0.7.0") {
-		return
+// A child with the close policy ABANDON is detached. Its parent may close in any later workflow task, which would lose
+// a start that is still held back. So the child gets its carrier in the task that starts it, or else that task fails.
+// The task that is tried again has all the events that came meanwhile, and may now close the run too, which is refused.
+// See journal/a-detached-child-starts-in-its-task.md.
+
+// These are the reasons for a failed task, which a history shows.
+const (
+	noCarrier  = "rootfence has given a detached child no carrier yet, so this task is tried again"
+	earlyClose = "this workflow would close before its detached child has started, and Temporal would drop that " +
+		"child; await the child's start before closing, or cancel the workflow"
+)
+
+// detachesInTask reports whether the next detached child follows that rule, which those in earlier histories do not.
+// The SDK keeps a replay's answer for the rest of the run, so each such child changes the name that is asked about.
+func (c *workflowCalls) detachesInTask(ctx workflow.Context) bool {
+	has := c.has(ctx, fmt.Sprint("rootfence-detach-", c.earlierDetached), "0.8.0")
+	if !has {
+		c.earlierDetached++
 	}
-	c.phase = closing
-	// Another child's spawn may be refused meanwhile.
-	held := func() int { return slices.IndexFunc(c.overdue, func(child *childTap) bool { return !child.released }) }
-	for workflow.Await(ctx, func() bool { return len(c.overdue) == 0 || held() >= 0 }) == nil && held() >= 0 {
-		c.overdue[held()].startNow(ctx)
-	}
+	return has
 }
 
-func (t *childTap) noteOverdue() {
-	if t.detached && !t.released && !slices.Contains(t.calls.overdue, t) {
-		t.calls.overdue = append(t.calls.overdue, t)
+// spawnInTask returns a detached child's own lineage, or a refusal that will not pass.
+func (c *workflowCalls) spawnInTask(ctx workflow.Context, id, carrier string) (own *lineage, err error) {
+	err = workflow.ExecuteLocalActivity(withinTask(ctx), c.fence.rootfenceSpawnChild, *c.lineage, id, carrier).
+		Get(ctx, &own)
+	if err != nil && ctx.Err() == nil && !isFinal(err) {
+		workflow.GetLogger(ctx).Warn(noCarrier, "Child", id, "Error", err)
+		failTask(ctx, noCarrier)
 	}
+	return own, err
 }
 
-func (t *childTap) noteStartEnded() {
-	t.calls.overdue = t.removeFrom(t.calls.overdue)
+// isFinal reports whether endRetries has marked an activity's failure as one that no wait will end.
+func isFinal(err error) bool {
+	failure, ok := errors.AsType[*temporal.ApplicationError](err)
+	return ok && failure.NonRetryable() && failure.Type() != string(reason.Suspended)
+}
+
+// refuseEarlyClose fails the task of a run that is about to close, if that would lose a detached child.
+// To stay open for the child's start instead would accept signals that the workflow's code will never read.
+func (c *workflowCalls) refuseEarlyClose(ctx workflow.Context) {
+	isWanted := func(child *childTap) bool { return child.ctx.Err() == nil }
+	if slices.ContainsFunc(c.unstarted, isWanted) && c.runContext.Err() == nil && c.phase != closing &&
+		!workflow.IsReplaying(ctx) {
+		failTask(ctx, earlyClose)
+	}
 }

@@ -75,13 +75,12 @@ const (
 
 // sparingAtPanic runs some of the workflow's code. A worker can be set to fail the workflow for a panic, which would
 // end its children. So a revoked workflow's panic only fails the task until they have ended. To wait for them instead
-// would record commands that mended code does not make. For the same reason, overdue children are started only if
-// the panic will close the run.
+// would record commands that mended code does not make.
 func (c *workflowCalls) sparingAtPanic(ctx workflow.Context, run func()) {
 	var caught any
 	func() {
 		defer func() {
-			if c.panic == panicGoingOn || !c.hasRecordedChild() && len(c.overdue) == 0 {
+			if c.panic == panicGoingOn || !c.hasRecordedChild() && len(c.unstarted) == 0 {
 				return
 			}
 			if caught = recover(); caught != nil {
@@ -94,14 +93,14 @@ func (c *workflowCalls) sparingAtPanic(ctx workflow.Context, run func()) {
 		return
 	}
 	// The SDK lets no coroutine wait while it unwinds.
-	if c.panic = panicHeld; c.checksAllEndings(ctx) {
+	c.panic = panicHeld
+	c.refuseEarlyClose(ctx)
+	if c.checksAllEndings(ctx) {
 		ctx, _ = workflow.NewDisconnectedContext(ctx)
 		if end, _ := caught.(error); c.hasRecordedChild() && c.closesRevoked(ctx, end) {
 			failTask(ctx, "this revoked workflow has panicked, so its task is tried again until its children end")
 		}
-		if len(c.overdue) > 0 && panicClosesRun(ctx) {
-			c.startOverdue(ctx)
-		}
+		c.startOverdueAtPanic(ctx)
 	}
 	c.panic = panicGoingOn
 	panic(caught)

@@ -83,10 +83,7 @@ func (c *workflowCalls) closesRevoked(ctx workflow.Context, end error) bool {
 // isRevoked asks the cluster once, within this workflow task. With no answer, a workflow that has not met
 // REVOKED does its task again.
 func (c *workflowCalls) isRevoked(ctx workflow.Context, metRevoked func() bool) (revoked bool) {
-	ctx = workflow.WithLocalActivityOptions(forOwnActivity(ctx), workflow.LocalActivityOptions{
-		ScheduleToCloseTimeout: workflow.GetInfo(ctx).WorkflowTaskTimeout / 4,
-		RetryPolicy:            &temporal.RetryPolicy{MaximumAttempts: 1},
-	})
+	ctx = withinTask(ctx)
 	if workflow.ExecuteLocalActivity(ctx, c.fence.rootfenceIsRevoked, *c.lineage).Get(ctx, &revoked) == nil {
 		return revoked
 	}
@@ -95,6 +92,14 @@ func (c *workflowCalls) isRevoked(ctx workflow.Context, metRevoked func() bool) 
 		failTask(ctx, "rootfence did not say whether this workflow is revoked, so its task is tried again")
 	}
 	return revoked
+}
+
+// withinTask returns a context whose local activity is the fence's own, and ends in this workflow task.
+func withinTask(ctx workflow.Context) workflow.Context {
+	return workflow.WithLocalActivityOptions(forOwnActivity(ctx), workflow.LocalActivityOptions{
+		ScheduleToCloseTimeout: workflow.GetInfo(ctx).WorkflowTaskTimeout / 4,
+		RetryPolicy:            &temporal.RetryPolicy{MaximumAttempts: 1},
+	})
 }
 
 // failTask has Temporal discard this workflow task and try it again, together with any signal that has come since.

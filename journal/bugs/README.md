@@ -650,29 +650,26 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [A job whose COMMIT is always cancelled runs again for ever](postgres-and-river/cancelled-commit-ignores-jobs-attempts.md) | open |
-| [A rebound duplicate of a unique job stops counting once the job has completed](postgres-and-river/finished-job-forgets-rebound-duplicate.md) | open |
-| [A duplicate whose scope forbids a unique job keeps it from later duplicates](postgres-and-river/forbidden-heir-loses-unique-job.md) | open |
-| [A unique River job that passes to a live duplicate completes without its follow-up](postgres-and-river/heir-loses-stopped-follow-up.md) | open |
-| [A unique job never passes to a duplicate beyond its 200th heir](postgres-and-river/late-duplicate-leaves-no-heir.md) | open |
 | [The table of attempts grows for ever if the admitting service has no DB](postgres-and-river/other-guards-rows-are-never-pruned.md) | open |
 | [An outage still loses the later follow-ups of a job that has acted](postgres-and-river/outage-times-out-follow-ups.md) | open |
 | [Behind PgBouncer, a stopped process holds up a revoke](postgres-and-river/pgbouncer-stopped-holder-holds-revoke.md) | open |
 | [A plugin that encrypts arguments made a repeated insert act twice](postgres-and-river/plugin-makes-repeated-insert-act-twice.md) | open |
 | [A slow COMMIT behind a full PgBouncer is rolled back](postgres-and-river/slow-commit-behind-full-pooler.md) | open |
-| [A rebound unique job that has completed runs again once its carrier is stopped](postgres-and-river/stop-repeats-finished-rebound-job.md) | open |
 | [A refused follow-up held the revoke that had refused it](postgres-and-river/follow-up-insert-holds-revoke.md) | fixed in part |
-| [A rebound agent's unique job ran twice](postgres-and-river/rebound-parents-unique-job-runs-twice.md) | fixed in part |
-| [A stopped carrier's unique job swallowed a live sibling's insert](postgres-and-river/stopped-siblings-unique-job-swallows-insert.md) | fixed in part |
 | [A suspension spent a River job's attempt](postgres-and-river/suspension-spends-jobs-attempt.md) | fixed in part |
 | [The advice of KEY_REUSED loses a live agent's duplicate](postgres-and-river/advised-cancel-loses-heirs-job.md) | fixed |
 | [A COMMIT that was cancelled before its standby had it was confirmed](postgres-and-river/cancelled-commit-before-standby.md) | fixed |
 | [A guard's Close did not order its settlements before its return](postgres-and-river/close-without-ordering.md) | fixed |
 | [pgguard rolls back a COMMIT that waits 10 s for a lock, though nothing is revoked](postgres-and-river/commit-that-waits-for-lock-fails.md) | fixed |
 | [An old primary's permits starved the resolver](postgres-and-river/failover-starves-resolver.md) | fixed |
+| [A rebound duplicate of a unique job stops counting once the job has completed](postgres-and-river/finished-job-forgets-rebound-duplicate.md) | fixed |
+| [A duplicate whose scope forbids a unique job keeps it from later duplicates](postgres-and-river/forbidden-heir-loses-unique-job.md) | fixed |
+| [A unique River job that passes to a live duplicate completes without its follow-up](postgres-and-river/heir-loses-stopped-follow-up.md) | fixed |
 | [A unique job that passes to a duplicate skips the steps that were done for the stopped parent](postgres-and-river/heir-skips-resumable-steps.md) | fixed |
 | [An insert that was repeated across the upgrade acted twice](postgres-and-river/insert-repeated-across-upgrade-acts-twice.md) | fixed |
 | [A job that failed at an old worker was cancelled by a new one](postgres-and-river/job-retried-by-other-release-is-cancelled.md) | fixed |
 | [A stop in a unique job's last attempt loses the live duplicate](postgres-and-river/last-attempts-stop-loses-heir.md) | fixed |
+| [A unique job never passes to a duplicate beyond its 200th heir](postgres-and-river/late-duplicate-leaves-no-heir.md) | fixed |
 | [One parent's stopped duplicates use up all of a unique job's heirs](postgres-and-river/one-parent-fills-jobs-heirs.md) | fixed |
 | [A committed transaction is missing from the ledger after another service has pruned its row](postgres-and-river/other-services-prune-voids-commit.md) | fixed |
 | [A process that died while PostgreSQL hung left a permit for a person](postgres-and-river/pg-hang-and-restart-needs-person.md) | fixed |
@@ -680,6 +677,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The mark failed effects behind a busy PgBouncer](postgres-and-river/pgbouncer-queue-fails-marked-effects.md) | fixed |
 | [A rebound agent's unique job was lost with its former root](postgres-and-river/rebound-agents-unique-job-is-lost.md) | fixed |
 | [A unique job runs twice in the root that its duplicate was rebound to](postgres-and-river/rebound-heir-runs-unique-job-twice.md) | fixed |
+| [A rebound agent's unique job ran twice](postgres-and-river/rebound-parents-unique-job-runs-twice.md) | fixed |
 | [A refused follow-up let a revoke be acknowledged while a call was under way](postgres-and-river/refused-insert-acknowledges-call-under-way.md) | fixed |
 | [A unique job with a retired token swallows its parent's next insert](postgres-and-river/retired-key-swallows-parents-insert.md) | fixed |
 | [A retry at a worker of another release sent another upstream key](postgres-and-river/retry-at-other-release-changes-upstream-key.md) | fixed |
@@ -698,8 +696,10 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [pgguard hung on a connection that fell silent at COMMIT](postgres-and-river/silent-connection-hangs-commit.md) | fixed |
 | [pgguard rolled back every COMMIT that took over 10 s](postgres-and-river/slow-commit-never-commits.md) | fixed |
 | [A rebound unique job runs twice once its first carrier is stopped](postgres-and-river/stop-after-rebind-runs-unique-job-twice.md) | fixed |
+| [A rebound unique job that has completed runs again once its carrier is stopped](postgres-and-river/stop-repeats-finished-rebound-job.md) | fixed |
 | [A parent's stopped duplicate of a unique job swallows its next insert](postgres-and-river/stopped-heir-swallows-parents-insert.md) | fixed |
 | [A unique job spends a second on each stopped duplicate](postgres-and-river/stopped-heirs-delay-unique-job.md) | fixed |
+| [A stopped carrier's unique job swallowed a live sibling's insert](postgres-and-river/stopped-siblings-unique-job-swallows-insert.md) | fixed |
 | [A suspension made a job with one attempt act twice](postgres-and-river/suspension-repeats-jobs-effect.md) | fixed |
 | [A table of attempts without `COLLATE "C"` is no longer pruned](postgres-and-river/table-without-collation-is-never-pruned.md) | fixed |
 | [Two promotions gave one identity](postgres-and-river/two-promotions-one-identity.md) | fixed |
@@ -1067,19 +1067,19 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | bug | status |
 |---|---|
 | [A child that started without a carrier fails although it was rebound](temporal/child-of-full-root-is-lost-despite-rebind.md) | open |
-| [A cron workflow or one with a retry policy drops an accepted request to cancel, and acts after the resume](temporal/closing-cron-run-loses-cancel.md) | open |
-| [An update that finishes while its run closes reports success and loses its change](temporal/closing-run-loses-running-update.md) | open |
 | [An activity that a worker of 0.5.0 began does not move with its workflow](temporal/old-workers-activity-stays-behind.md) | open |
-| [A workflow that completes during an outage of the authority never starts its detached child](temporal/outage-loses-detached-child.md) | open |
 | [A revoked parent's timeout ends its rebound child](temporal/parents-timeout-ends-rebound-child.md) | open |
-| [A workflow loses a signal as it continues as new, if a suspension has held back its detached child](temporal/detached-childs-start-loses-signal.md) | fixed in part |
 | [A child's start waited up to 512 s after a resume](temporal/temporal-child-waits-after-resume.md) | fixed in part |
 | [An activity waits for a service that it never calls](temporal/activity-waits-for-unrelated-service.md) | fixed |
 | [A TypeScript activity that blocks its event loop runs again for ever, whatever its retry policy](temporal/blocking-activity-ignores-its-attempts.md) | fixed |
 | [A revoked workflow's cleanup cancelled its rebound child by id](temporal/cleanup-cancels-rebound-child.md) | fixed |
+| [A cron workflow or one with a retry policy drops an accepted request to cancel, and acts after the resume](temporal/closing-cron-run-loses-cancel.md) | fixed |
 | [A workflow drops an accepted request to cancel, and acts after the resume, if a suspension has held back its detached child](temporal/closing-run-loses-cancel.md) | fixed |
+| [An update that finishes while its run closes reports success and loses its change](temporal/closing-run-loses-running-update.md) | fixed |
+| [A workflow loses a signal as it continues as new, if a suspension has held back its detached child](temporal/detached-childs-start-loses-signal.md) | fixed |
 | [Mended code cannot replay a revoked Go parent that has panicked](temporal/mended-panic-cannot-replay.md) | fixed |
 | [A waiting workflow could not be replayed after an old worker's task](temporal/old-worker-breaks-waiting-workflows-replay.md) | fixed |
+| [A workflow that completes during an outage of the authority never starts its detached child](temporal/outage-loses-detached-child.md) | fixed |
 | [A panic under FailWorkflow ended a rebound child](temporal/panic-ends-rebound-child.md) | fixed |
 | [A rebound TypeScript activity was retried without end](temporal/rebound-activity-is-retried-for-ever.md) | fixed |
 | [A worker whose key was refused let a revoked workflow end its rebound child](temporal/refused-key-ends-rebound-child.md) | fixed |

@@ -1,6 +1,6 @@
 # An update that finishes while its run closes reports success and loses its change
 
-Status: open.
+Status: fixed, by [starting such a child in its own task](../../a-detached-child-starts-in-its-task.md). The rest of this entry is from before that.
 
 **Found by** a tester of the Temporal connector, by reading. An update's handler waited for the start of an `ABANDON` child, which a suspension held back. The workflow continued as new without waiting for the handler. The update succeeded, and the next run lacked its change. The case is in Go; TypeScript was not tried.
 

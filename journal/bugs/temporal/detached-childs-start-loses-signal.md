@@ -1,6 +1,6 @@
 # A workflow loses a signal as it continues as new, if a suspension has held back its detached child
 
-Status: fixed in part.
+Status: fixed, by [starting such a child in its own task](../../a-detached-child-starts-in-its-task.md). The rest of this entry is from before that.
 
 **Found by** a tester of the connectors. A workflow drained its signals and continued as new, while a suspension held back the start of a child with the policy `ABANDON`. A signal came during that workflow task. Temporal accepted it, and neither run's code got it. Go and TypeScript both do this. Without the suspension, Temporal refuses the close and repeats the task with the signal. The guide says that a suspension only delays work, and the interceptors' own rule is that a live workflow closes in the task in which its code has returned. The case pauses the worker for a moment to place the signal, and a busy inbox needs no pause.
 
@@ -13,7 +13,7 @@ An update in the same moment was accepted, and its change was lost with the run'
 
 **Cost.** Such a signal loses its own headers. A next run that a worker of 0.6.0 or of the other language begins does not get the signals, and after a TypeScript run it sees further arguments. Signals are handed on only while they and the arguments fit in 1.5 MB.
 
-**What stays open.** A run that completes or fails has no next run, so its signal goes unread.
+**What this first fix left.** A run that completes or fails has no next run, so its signal goes unread.
 Temporal starts no child of a run that has closed, and a run that is open accepts signals. So a child that is held until the close cannot be started without this moment, and the other choices are worse:
 
 - Not to start the child, as in 0.6.0, loses it every time. A signal is lost only if it comes within two workflow tasks.

@@ -1,6 +1,6 @@
 # A workflow that completes during an outage of the authority never starts its detached child
 
-Status: open.
+Status: fixed, by [starting such a child in its own task](../../a-detached-child-starts-in-its-task.md). The rest of this entry is from before that.
 
 **Found by** a tester of the connectors. A workflow started a child with the policy `ABANDON`, slept for 2 s and completed, while the authority was paused. The parent completed with no error, and the child never existed. Nothing was revoked or suspended. Go and TypeScript both do this. Without the outage the child runs, as it does in plain Temporal, which records the start in the parent's first task. It first showed on a crowded machine, where a looping TypeScript workflow that gave each start 1.5 s lost 2 of its 21 children. An outage should only delay a live root's work.
 

@@ -36,14 +36,19 @@ export function spawnChild(
 
 export const unanswered = "rootfence did not say whether this workflow is revoked, so its task is tried again";
 
-/** The cluster is asked once whether a workflow is revoked, within one workflow task. */
+const noCarrier = "rootfence has given a detached child no carrier yet, so this task is tried again";
+const earlyClose =
+  "this workflow would close before its detached child has started, and Temporal would drop that child; " +
+  "await the child's start before closing, or cancel the workflow";
+
+/** The options of a local activity that asks the cluster once, within one workflow task. */
 export function questionOptions(): { scheduleToCloseTimeout: number; retry: { maximumAttempts: number } } {
   return { scheduleToCloseTimeout: Math.ceil(workflowInfo().taskTimeoutMs / 4), retry: { maximumAttempts: 1 } };
 }
 
 interface Start {
-  /** Returns the lineage with which the child can start before it has a carrier. */
-  unentered: () => Promise<Lineage>;
+  /** Returns the lineage with which an overdue child can start before it has a carrier. */
+  unentered?: () => Promise<Lineage>;
   command?: Command;
   /** Set once the start may go. Without its own lineage the child is about to be cancelled, or is refused. */
   ready?: { own?: Lineage };
@@ -65,12 +70,15 @@ export class ChildRelay {
   readonly #running = new Set<number>();
   /** The running children that this run's close would end. */
   readonly #bound = new Set<number>();
-  /** The children with the policy ABANDON whose starts have met a suspension, until they have started. */
+  /** The detached children that Temporal has yet to start, unless they are cancelled. */
+  readonly #unstarted = new Set<number>();
+  /** The detached children of an earlier release whose starts have met a suspension, until they have started. */
   readonly #overdue = new Map<number, Start>();
   /** Set once the run is closing, from when a child is started as soon as it is overdue. */
   #startsOverdue = false;
   /** The question that decides the cancellations, while it is open. */
   #asking: Promise<void> | undefined;
+  #cancelRequested = false;
   #swept = false;
   /** Set once an activity has failed with REVOKED. A child's failure shows nothing, since it may have other roots. */
   #metRevoked = false;
@@ -87,8 +95,9 @@ export class ChildRelay {
     return this.hasBound && !this.#closed;
   }
 
+  /** Whether a close that is replayed or under way has overdue children to start. */
   get hasOverdue(): boolean {
-    return this.#overdue.size > 0;
+    return this.#overdue.size > 0 && (this.#startsOverdue || workflowInfo().unsafe.isReplaying);
   }
 
   /** Whether the run's close is decided, and has had to wait for overdue children. */
@@ -100,7 +109,28 @@ export class ChildRelay {
     return this.#swept || this.#metRevoked;
   }
 
-  /** Holds back the start that the SDK is about to make, and spawns its carrier. */
+  /**
+   * Holds back the start of a detached child, which has the close policy ABANDON. Its parent may close in any later
+   * workflow task, which would lose that start. So the child gets its carrier in this task, or else this task fails.
+   * See journal/a-detached-child-starts-in-its-task.md.
+   */
+  holdInTask(seq: number, parent: Lineage, id: string, carrier: string): void {
+    const start: Start = {};
+    this.#held.set(seq, start);
+    const scope = CancellationScope.current();
+    scheduleLocalActivity<Lineage>(spawnChildType, [parent, id, carrier], questionOptions()).then(
+      (own) => {
+        start.ready = { own };
+      },
+      (cause) => {
+        const failure = applicationFailureIn(cause);
+        if (scope.consideredCancelled || (failure?.nonRetryable && failure.type !== "SUSPENDED")) start.ready = {};
+        else this.#failure = new Error(noCarrier, { cause });
+      },
+    );
+  }
+
+  /** Holds back any other start that the SDK is about to make, until its carrier has been spawned. */
   hold(seq: number, parent: Lineage, id: string, carrier: string, watches: Watches): void {
     const start: Start = {
       unentered: () => scheduleLocalActivity(unenteredChildType, [parent, id, carrier], ownOptions),
@@ -142,12 +172,16 @@ export class ChildRelay {
 
   /** Returns what the core is to get, in place of one of the SDK's commands. */
   pass(command: Command): Command[] {
-    const start = this.#held.get(command.startChildWorkflowExecution?.seq ?? 0);
+    if (isClose(command)) this.#refuseEarlyClose();
+    const { startChildWorkflowExecution: child } = command;
+    const start = this.#held.get(child?.seq ?? 0);
     if (start) {
       start.command = command;
+      if (child?.seq && child.parentClosePolicy === abandon) this.#unstarted.add(child.seq);
       return [];
     }
     const seq = command.cancelChildWorkflowExecution?.childWorkflowSeq ?? 0;
+    this.#unstarted.delete(seq);
     if (this.#held.has(seq)) return [...this.#release(seq), command];
     const cancellation = this.#cancellations.get(seq);
     if (cancellation) {
@@ -156,6 +190,16 @@ export class ChildRelay {
     }
     // The sweeper judges each child by its own carrier.
     return seq && this.#swept ? [] : [this.#noted(command)];
+  }
+
+  /**
+   * Fails the task of a run that is about to close, if that would lose a detached child. A task that is tried again has
+   * all the events that came meanwhile, so it may both start the child and close the run. To stay open for the start
+   * instead would accept signals that no code will act on.
+   */
+  #refuseEarlyClose(): void {
+    if (this.#unstarted.size === 0 || this.#cancelRequested || this.#startsOverdue) return;
+    if (!workflowInfo().unsafe.isReplaying) this.#failure = new Error(earlyClose);
   }
 
   /** Returns the commands that are no longer held back. Call it after `pass` has seen all of an activation's. */
@@ -188,11 +232,13 @@ export class ChildRelay {
 
   note(job: Job): void {
     const { resolveChildWorkflowExecution: ended, resolveChildWorkflowExecutionStart: began } = job;
+    this.#cancelRequested ||= Boolean(job.cancelWorkflow);
     this.#swept ||= job.cancelWorkflow?.reason === cancelReason;
     let failure = job.resolveActivity?.result?.failed?.failure;
     while (failure && !failure.applicationFailureInfo) failure = failure.cause;
     this.#metRevoked ||= failure?.applicationFailureInfo?.type === "REVOKED";
     const seq = ended?.seq ?? (began?.succeeded ? 0 : began?.seq) ?? 0;
+    this.#unstarted.delete(began?.seq ?? 0);
     this.#overdue.delete(began?.seq ?? 0);
     this.#running.delete(seq);
     this.#bound.delete(seq);
@@ -218,10 +264,7 @@ export class ChildRelay {
     this.#closed = true;
   }
 
-  /**
-   * Starts the children that only a suspension has kept from starting, since the run's close would lose them. They get
-   * their carriers after the resume. To stay open until then would accept signals that no code will act on.
-   */
+  /** Starts the overdue children without carriers, since the run's close would lose them. See overdue.ts. */
   async startOverdue(): Promise<void> {
     this.#startsOverdue = true;
     for (const start of [...this.#overdue.values()]) await startUnentered(start);
@@ -243,13 +286,24 @@ export class ChildRelay {
   }
 }
 
+export function isClose(command: Command): boolean {
+  return Boolean(
+    command.completeWorkflowExecution ??
+      command.failWorkflowExecution ??
+      command.cancelWorkflowExecution ??
+      command.continueAsNewWorkflowExecution,
+  );
+}
+
 async function startUnentered(start: Start): Promise<void> {
-  const own = await start.unentered().catch(() => undefined);
+  const own = await start.unentered?.().catch(() => undefined);
   start.ready ??= { own };
 }
 
-function saysRevoked(error: unknown): boolean {
+function applicationFailureIn(error: unknown): ApplicationFailure | undefined {
   let cause = error;
   while (cause instanceof Error && !(cause instanceof ApplicationFailure)) cause = cause.cause;
-  return cause instanceof ApplicationFailure && cause.type === "REVOKED";
+  return cause instanceof ApplicationFailure ? cause : undefined;
 }
+
+const saysRevoked = (error: unknown) => applicationFailureIn(error)?.type === "REVOKED";

@@ -3,7 +3,7 @@
 // code has made them. See journal/bugs/temporal/signal-handler-ends-rebound-child.md.
 import { compileRetryPolicy, msToTs } from "@temporalio/common";
 import { CancellationScope, patched } from "@temporalio/workflow";
-import { type ChildRelay, questionOptions, unanswered } from "./children.js";
+import { type ChildRelay, isClose, questionOptions, unanswered } from "./children.js";
 import { isRevokedType, type Lineage, unenteredChildType, withLineage } from "./lineage.js";
 import type { Command, Job } from "./relay.js";
 
@@ -26,7 +26,7 @@ export class Endings {
   /** The first close, which is the one that counts. */
   #close: Command | undefined;
   #standing: "live" | "asking" | "revoked" | "unanswered" = "live";
-  /** A close that has had to start detached children waits for a further task, in which no code may make an effect. */
+  /** A close that has had to start overdue children waits for a further task, in which no code may make an effect. */
   #phase: "running" | "starting detached" = "running";
   #seq = firstSeq;
 
@@ -103,14 +103,5 @@ function servesStart(command: Command): boolean {
       command.respondToQuery ??
       command.updateResponse ??
       command.scheduleLocalActivity?.activityType === unenteredChildType,
-  );
-}
-
-function isClose(command: Command): boolean {
-  return Boolean(
-    command.completeWorkflowExecution ??
-      command.failWorkflowExecution ??
-      command.cancelWorkflowExecution ??
-      command.continueAsNewWorkflowExecution,
   );
 }

@@ -9,7 +9,6 @@ import {
   workflowInfo,
 } from "@temporalio/workflow";
 import { ChildRelay, spawnChild } from "./children.js";
-import { Closing, withHandedSignals } from "./closing.js";
 import { Endings } from "./endings.js";
 import {
   isRevokedType,
@@ -20,6 +19,7 @@ import {
   unenteredChildType,
   withLineage,
 } from "./lineage.js";
+import { Closing, withHandedSignals } from "./overdue.js";
 import { Watches } from "./pauses.js";
 import { ActivityRelay } from "./relay.js";
 import { repeatActivity, repeatLocalActivity } from "./repeats.js";
@@ -63,7 +63,11 @@ export function interceptors(): WorkflowInterceptors {
       // Histories from before 0.4.0 lack the spawn.
       if (!keepsOrder())
         return patched("rootfence-child-token") ? spawnChild(own, id, carrier()).then(start) : start(own);
-      if (!CancellationScope.current().consideredCancelled) children.hold(input.seq, own, id, carrier(), watches);
+      if (CancellationScope.current().consideredCancelled) return start(own);
+      // The policy has a second spelling, with a prefix. Histories from before 0.8.0 hold every start across tasks.
+      if (String(input.options.parentClosePolicy).endsWith("ABANDON") && patched("rootfence-detach")) {
+        children.holdInTask(input.seq, own, id, carrier());
+      } else children.hold(input.seq, own, id, carrier(), watches);
       return start(own);
     },
     continueAsNew: (input, next) => next({ ...input, headers: withLineage(input.headers, ownLineage()) }),
@@ -122,8 +126,7 @@ export function interceptors(): WorkflowInterceptors {
           const first = activities.released();
           const passed = commands.flatMap((command) => activities.pass(command)).flatMap((one) => children.pass(one));
           const all = [...first, ...children.released(), ...passed].flatMap((one) => endings.pass(one));
-          const last = [...closing.released(), ...all, ...endings.released()];
-          return { commands: last.map((one) => closing.pass(one)) };
+          return { commands: [...all, ...endings.released()].map((one) => closing.pass(one)) };
         },
       },
     ],

@@ -74,6 +74,9 @@ async function take(step: Step): Promise<string[]> {
     case "abandon":
       await workflow.startChild("agent", { ...child, parentClosePolicy: "ABANDON", cancellationType: "ABANDON" });
       return [];
+    case "detach":
+      void workflow.CancellationScope.nonCancellable(() => take({ ...step, do: "abandon" }));
+      return [];
     case "start":
       await workflow.startChild("agent", child);
       return [];

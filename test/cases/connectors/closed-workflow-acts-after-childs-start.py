@@ -1,10 +1,11 @@
 # mark: fixed
-"""A TypeScript workflow that a handler has failed makes no more effects, although its detached child is yet to start.
+"""A TypeScript workflow that a handler has failed makes no more effects, and does not lose its detached child.
 
-The main function awaits that start, and then pays. With --control it does not pay.
+The main function awaits that start, and pays a second later. A close before the start is refused, so the mended handler awaits it
+too, and fails the workflow as soon as it comes. With --control the main function does not pay.
 """
 
-from endingsrig import detached_child, verdict
+from endingsrig import TS_MEND, detached_child, verdict
 from rig import CONTROL, main
 
 TS = """import * as wf from "@temporalio/workflow";
@@ -14,9 +15,11 @@ const fail = async () => { throw wf.ApplicationFailure.nonRetryable("the end"); 
 export const Child = () => signal("go");
 
 export async function Parent() {
-  wf.setHandler(wf.defineSignal("end"), fail);
   await signal("begin");
-  await wf.startChild(Child, { workflowId: "detached child", parentClosePolicy: "ABANDON" });
+  const start = wf.startChild(Child, { workflowId: "detached child", parentClosePolicy: "ABANDON" });
+  wf.setHandler(wf.defineSignal("end"), () => mend(start).then(fail));
+  await start;
+  await wf.sleep("1s");
   if (!PAYS) return;
   const options = { startToCloseTimeout: "1m" };
   await Promise.all([wf.proxyActivities(options).Pay({ to: "a" }), wf.proxyLocalActivities(options).Pay({ to: "b" })]);
@@ -26,7 +29,7 @@ export async function Parent() {
 
 def body(rig):
     rig.temporal_server()
-    workers = rig.build_ts(TS.replace("PAYS", str(not CONTROL).lower()))
+    workers = rig.build_ts(TS.replace("PAYS", str(not CONTROL).lower()) + TS_MEND)
     workers.work(NO_CACHE="1")
     lost, status = detached_child(rig, workers), rig.status("detached")
     pays = rig.effects() or "'Pay'" in str(rig.history("detached"))

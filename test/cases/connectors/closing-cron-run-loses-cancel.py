@@ -1,4 +1,4 @@
-# mark: sometimes
+# mark: fixed
 """A run of a cron workflow completes, or a run with a retry policy fails, while a suspension holds back its detached child.
 A request to cancel it comes during that task, and Temporal accepts it. No further run may pay after the resume.
 With --control nothing is suspended."""
@@ -6,7 +6,7 @@ With --control nothing is suspended."""
 import signal
 
 import rig as parts
-from endingsrig import has_event, verdict
+from endingsrig import NO_CARRIER, has_event, verdict
 from rig import CONTROL, main, wait_for
 
 GO = """package main
@@ -80,8 +80,7 @@ def scene(rig, name, workers):
     if not CONTROL:
         rig.cli("suspend", name, "--reason", "a look")
     rig.signal(name, "begin")
-    # No timer of the fence's may begin a task during the pause.
-    has_event(rig, name, "CHILD_WORKFLOW_EXECUTION_COMPLETED" if CONTROL else "ACTIVITY_TASK_SCHEDULED")
+    has_event(rig, name, "CHILD_WORKFLOW_EXECUTION_COMPLETED" if CONTROL else NO_CARRIER)
     worker.send_signal(signal.SIGSTOP)
     rig.signal(name, "end")
     rig.temporal("workflow", "cancel", "-w", name)

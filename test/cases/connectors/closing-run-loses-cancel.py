@@ -4,7 +4,7 @@ and Temporal accepts it. The workflow must end as cancelled, and must not pay af
 
 import signal
 
-from endingsrig import has_event, verdict
+from endingsrig import NO_CARRIER, has_event, verdict
 from rig import CONTROL, main, wait_for
 
 GO = """package main
@@ -60,8 +60,7 @@ def scene(rig, name, workers):
     if not CONTROL:
         rig.cli("suspend", name, "--reason", "a look")
     rig.signal(name, "begin")
-    # No timer of the fence's may begin a task during the pause.
-    has_event(rig, name, "CHILD_WORKFLOW_EXECUTION_COMPLETED" if CONTROL else "ACTIVITY_TASK_SCHEDULED")
+    has_event(rig, name, "CHILD_WORKFLOW_EXECUTION_COMPLETED" if CONTROL else NO_CARRIER)
     worker.send_signal(signal.SIGSTOP)
     rig.signal(name, "end")
     rig.temporal("workflow", "cancel", "-w", name)

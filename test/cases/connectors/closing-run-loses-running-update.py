@@ -1,13 +1,13 @@
-# mark: open
+# mark: fixed
 """An update that reports success must be in the state that its workflow passes on.
 
 The update's handler waits for the start of a detached child, which a suspension holds back. The workflow continues as new
-meanwhile, without waiting for its handlers. With --control nothing is suspended."""
+meanwhile, without waiting for its handlers. That close is refused, and the mended code waits. With --control nothing is suspended."""
 
 import json
 import subprocess
 
-from endingsrig import has_event
+from endingsrig import GO_MEND, NO_CARRIER, has_event, mend_refused_close
 from rig import CONTROL, main
 
 from patience import PATIENCE
@@ -36,6 +36,7 @@ func Inbox(ctx workflow.Context, _ string) error {
 		return err
 	})
 	workflow.GetSignalChannel(ctx, "end").Receive(ctx, nil)
+	mend(ctx, child)
 	return workflow.NewContinueAsNewError(ctx, Next, added)
 }
 
@@ -45,18 +46,21 @@ func Next(ctx workflow.Context, added int) (int, error) { return added, nil }
 
 def body(rig):
     rig.temporal_server()
-    workers = rig.build_go(GO)
+    workers = rig.build_go(GO + GO_MEND)
     workers.work()
     workers.start(rig.root("run"), "inbox", "Inbox", "")
     if not CONTROL:
         rig.cli("suspend", "run", "--reason", "a look")
     rig.signal("inbox", "begin")
-    has_event(rig, "inbox", "CHILD_WORKFLOW_EXECUTION_COMPLETED" if CONTROL else "ACTIVITY_TASK_SCHEDULED")
+    has_event(rig, "inbox", "CHILD_WORKFLOW_EXECUTION_COMPLETED" if CONTROL else NO_CARRIER)
     command = [rig.temporal_cli, "workflow", "update", "execute", "-w", "inbox", "--name", "add"]
     command += ["--address", rig.address, "--disable-config-file", "--disable-config-env"]
     update = rig.launch(command, env=rig.quiet, stdout=subprocess.DEVNULL)
-    has_event(rig, "inbox", "UPDATE_ACCEPTED")
+    if CONTROL:
+        has_event(rig, "inbox", "UPDATE_ACCEPTED")  # A run that stands still accepts none.
     rig.signal("inbox", "end")
+    if closed := not CONTROL and mend_refused_close(rig, "run", "inbox"):
+        return True, closed
     succeeded = int(update.wait(PATIENCE) == 0)
     added = json.loads(rig.temporal("workflow", "result", "-w", "inbox", "-o", "json").stdout)["result"]
     return added != succeeded, f"{succeeded} updates succeeded, and the next run has {added}"

@@ -1,14 +1,15 @@
 # mark: fixed
 """A workflow continues as new while a suspension holds back its detached child. Two signals and an update come during that
 task, and a third signal before the next run begins. The next run must get the signals in order, with its own arguments, and
-must have the update unless its sender was refused. With --control nothing is suspended."""
+must have the update unless its sender was refused. The first close is refused, and the mended code awaits the start.
+With --control nothing is suspended."""
 
 import json
 import signal
 import subprocess
 import time
 
-from endingsrig import has_event, verdict
+from endingsrig import GO_MEND, NO_CARRIER, TS_MEND, has_event, mend_refused_close, verdict
 from rig import CONTROL, main, wait_for
 
 GO = """package main
@@ -22,12 +23,13 @@ var workflows = []any{Child, Inbox, Next}
 
 func Child(ctx workflow.Context) error { return nil }
 
-func collect(ctx workflow.Context, items []string, until string) []string {
+func collect(ctx workflow.Context, items []string, until string, children ...workflow.ChildWorkflowFuture) []string {
 	_ = workflow.SetUpdateHandler(ctx, "add", func(workflow.Context) error {
 		items = append(items, "update")
 		return nil
 	})
 	workflow.GetSignalChannel(ctx, until).Receive(ctx, nil)
+	mend(ctx, children...)
 	for item := ""; workflow.GetSignalChannel(ctx, "item").ReceiveAsync(&item); {
 		items = append(items, item)
 	}
@@ -37,8 +39,8 @@ func collect(ctx workflow.Context, items []string, until string) []string {
 func Inbox(ctx workflow.Context, _ string) error {
 	workflow.GetSignalChannel(ctx, "begin").Receive(ctx, nil)
 	options := workflow.ChildWorkflowOptions{ParentClosePolicy: enumspb.PARENT_CLOSE_POLICY_ABANDON}
-	workflow.ExecuteChildWorkflow(workflow.WithChildOptions(ctx, options), Child)
-	items := collect(ctx, nil, "end")
+	child := workflow.ExecuteChildWorkflow(workflow.WithChildOptions(ctx, options), Child)
+	items := collect(ctx, nil, "end", child)
 	return workflow.NewContinueAsNewError(workflow.WithWorkflowTaskQueue(ctx, "go-next"), Next, items)
 }
 
@@ -50,17 +52,18 @@ const signal = (name) => new Promise((resolve) => wf.setHandler(wf.defineSignal(
 
 export async function Child() {}
 
-async function collect(items, until) {
+async function collect(items, until, start) {
   wf.setHandler(wf.defineSignal("item"), (item) => void items.push(item));
   wf.setHandler(wf.defineUpdate("add"), () => void items.push("update"));
   await signal(until);
+  await mend(start);
   return [...items];
 }
 
 export async function Inbox() {
   await signal("begin");
-  void wf.startChild(Child, { parentClosePolicy: "ABANDON" });
-  await wf.makeContinueAsNewFunc({ workflowType: "Next", taskQueue: "ts-next" })(await collect([], "end"));
+  const start = wf.startChild(Child, { parentClosePolicy: "ABANDON" });
+  await wf.makeContinueAsNewFunc({ workflowType: "Next", taskQueue: "ts-next" })(await collect([], "end", start));
 }
 
 export const Next = (items, ...others) => collect([...items, ...others], "last");
@@ -73,8 +76,7 @@ def scene(rig, name, workers):
     if not CONTROL:
         rig.cli("suspend", name, "--reason", "a look")
     rig.signal(name, "begin")
-    # No timer of the fence's may begin a task during the pause.
-    has_event(rig, name, "CHILD_WORKFLOW_EXECUTION_COMPLETED" if CONTROL else "ACTIVITY_TASK_SCHEDULED")
+    has_event(rig, name, "CHILD_WORKFLOW_EXECUTION_COMPLETED" if CONTROL else NO_CARRIER)
     worker.send_signal(signal.SIGSTOP)
     rig.signal(name, "end")
     command = [rig.temporal_cli, "workflow", "update", "execute", "-w", name, "--name", "add", "--address", rig.address]
@@ -85,6 +87,8 @@ def scene(rig, name, workers):
     rig.signal(name, "item", "second")
     time.sleep(0.5)  # An update that comes later still must not be lost.
     worker.send_signal(signal.SIGCONT)
+    if closed := not CONTROL and mend_refused_close(rig, name, name):
+        return closed
     wait_for(lambda: f"{name}-next" in str(rig.history(name)[0]), 90, f"{name} did not continue")
     rig.signal(name, "item", "third")
     workers.work(f"{name}-next")
@@ -98,7 +102,7 @@ def scene(rig, name, workers):
 
 def body(rig):
     rig.temporal_server()
-    return verdict([scene(rig, "go", rig.build_go(GO)), scene(rig, "ts", rig.build_ts(TS))])
+    return verdict([scene(rig, "go", rig.build_go(GO + GO_MEND)), scene(rig, "ts", rig.build_ts(TS + TS_MEND))])
 
 
 main(body)

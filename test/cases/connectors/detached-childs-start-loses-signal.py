@@ -1,13 +1,15 @@
 # mark: fixed
 """A workflow drains its signals and continues as new, while a suspension holds back its detached child. A signal that comes
 during that workflow task must reach one of the runs. The worker is paused for a moment so that it does.
-With --control nothing is suspended."""
+That close is refused, and the mended code awaits the start. With --control nothing is suspended."""
 
 import signal
 import time
 
-from endingsrig import has_event, verdict
+from endingsrig import GO_MEND, NO_CARRIER, TS_MEND, has_event, mend_refused_close, verdict
 from rig import CONTROL, main, wait_for
+
+from patience import PATIENCE
 
 GO = """package main
 
@@ -33,8 +35,9 @@ func Inbox(ctx workflow.Context, state string) error {
 	}
 	workflow.GetSignalChannel(ctx, "begin").Receive(ctx, nil)
 	options := workflow.ChildWorkflowOptions{ParentClosePolicy: enumspb.PARENT_CLOSE_POLICY_ABANDON}
-	workflow.ExecuteChildWorkflow(workflow.WithChildOptions(ctx, options), Child)
+	child := workflow.ExecuteChildWorkflow(workflow.WithChildOptions(ctx, options), Child)
 	workflow.GetSignalChannel(ctx, "end").Receive(ctx, nil)
+	mend(ctx, child)
 	if items.ReceiveAsync(nil) {
 		return workflow.NewContinueAsNewError(ctx, Inbox, "has the item")
 	}
@@ -57,8 +60,9 @@ export async function Inbox(state) {
     throw wf.ApplicationFailure.nonRetryable("no item came");
   }
   await signal("begin");
-  void wf.startChild(Child, { parentClosePolicy: "ABANDON" });
+  const start = wf.startChild(Child, { parentClosePolicy: "ABANDON" });
   await signal("end");
+  await mend(start);
   await wf.continueAsNew(has ? "has the item" : "lacks the item");
 }
 """
@@ -70,20 +74,21 @@ def scene(rig, name, workers):
     if not CONTROL:
         rig.cli("suspend", name, "--reason", "a look")
     rig.signal(name, "begin")
-    # No timer of the fence's may begin a task during the pause.
-    has_event(rig, name, "CHILD_WORKFLOW_EXECUTION_COMPLETED" if CONTROL else "ACTIVITY_TASK_SCHEDULED")
+    has_event(rig, name, "CHILD_WORKFLOW_EXECUTION_COMPLETED" if CONTROL else NO_CARRIER)
     time.sleep(1)
     worker.send_signal(signal.SIGSTOP)
     rig.signal(name, "end")
     rig.signal(name, "item")
     worker.send_signal(signal.SIGCONT)
-    status = wait_for(lambda: (s := rig.status(name)) in ("COMPLETED", "FAILED") and s, 40, f"{name} did not end")
+    if closed := not CONTROL and mend_refused_close(rig, name, name):
+        return closed
+    status = wait_for(lambda: (s := rig.status(name)) in ("COMPLETED", "FAILED") and s, PATIENCE, f"{name} did not end")
     return status != "COMPLETED" and f"{name}: Temporal accepted the signal, and neither run got it"
 
 
 def body(rig):
     rig.temporal_server()
-    return verdict([scene(rig, "go", rig.build_go(GO)), scene(rig, "ts", rig.build_ts(TS))])
+    return verdict([scene(rig, "go", rig.build_go(GO + GO_MEND)), scene(rig, "ts", rig.build_ts(TS + TS_MEND))])
 
 
 main(body)

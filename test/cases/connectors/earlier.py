@@ -1,11 +1,15 @@
-"""The libraries of release 0.6.0, from the checkout's history."""
+"""The libraries of earlier releases, from the checkout's history."""
 
 import os
 import subprocess
 
 
 def checkout_of_0_6_0(rig):
-    os.mkdir(old := rig.path("0.6.0"))
-    archive = subprocess.run(["git", "archive", "879eaaa3"], capture_output=True, check=True).stdout
+    return checkout_of(rig, "879eaaa3")
+
+
+def checkout_of(rig, commit):
+    os.mkdir(old := rig.path(commit))
+    archive = subprocess.run(["git", "archive", commit], capture_output=True, check=True).stdout
     subprocess.run(["tar", "-x", "-C", old], input=archive, check=True)
     return old

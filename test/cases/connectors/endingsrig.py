@@ -6,10 +6,33 @@ as its argument says. Batch runs 12 activities, with arguments of that many byte
 
 import time
 
-from rig import wait_for
+from rig import Trouble, wait_for
 from taskrig import authority
 
 from patience import PATIENCE
+
+NO_CARRIER = "has given a detached child no carrier"
+EARLY_CLOSE = "would close before its detached child has started"
+
+# A workflow calls `mend` before it closes. The signal "await" stands for mended code, which awaits the child's start.
+GO_MEND = """
+func mend(ctx workflow.Context, children ...workflow.ChildWorkflowFuture) {
+	if workflow.GetSignalChannel(ctx, "await").ReceiveAsync(nil) {
+		for _, child := range children {
+			_ = child.GetChildWorkflowExecution().Get(ctx, nil)
+		}
+		_ = workflow.Await(ctx, func() bool { return workflow.AllHandlersFinished(ctx) })
+	}
+}
+"""
+TS_MEND = """
+async function mend(start) {
+  let isMended = false;
+  wf.setHandler(wf.defineSignal("await"), () => void (isMended = true));
+  await null;
+  if (isMended) await start;
+}
+"""
 
 
 def carriers(rig, root):
@@ -17,7 +40,21 @@ def carriers(rig, root):
 
 
 def has_event(rig, workflow, text):
-    return wait_for(lambda: text in str(rig.history(workflow)), PATIENCE, f"{workflow} has no {text}")
+    def seen():
+        return text in str(rig.history(workflow))
+
+    if not (wait_for_failure(rig, workflow, seen) if text in (NO_CARRIER, EARLY_CLOSE) else wait_for(seen, PATIENCE)):
+        raise Trouble(f"after {PATIENCE} s: {workflow} has no {text}")
+    return True
+
+
+def wait_for_failure(rig, workflow, seen):
+    """A history has only a task's first try, which may time out on a slow machine. A signal begins a new task."""
+    for _ in range(PATIENCE // 30):
+        if wait_for(seen, 30):
+            return True
+        rig.temporal("workflow", "signal", "-w", workflow, "--name", "again", must=False)
+    return False
 
 
 def family(rig, workers, name, how):
@@ -51,16 +88,33 @@ def revoked_parent(rig, workers, how):
     return (got[0] != "COMPLETED" or got[1] == "RUNNING" or cancelled) and f"{name}: {got}"
 
 
+def mend_refused_close(rig, root, workflow):
+    """The workflow's code has reached its close under a suspension. Resumes the root, and mends the refused run."""
+    rig.cli("resume", root)
+
+    def has_closed():
+        events = rig.history(workflow)
+        return "continuedExecutionRunId" in str(events[0]) or rig.status(workflow) != "RUNNING"
+
+    if not wait_for_failure(rig, workflow, lambda: EARLY_CLOSE in str(rig.history(workflow)) or has_closed()):
+        raise Trouble(f"{workflow} took no signal")
+    if has_closed():
+        return f"{workflow} has closed in the task that starts its detached child"
+    rig.signal(workflow, "await")
+    return None
+
+
 def detached_child(rig, workers, name="detached", queue="main"):
-    """A workflow that closes under a suspension still starts its child with the policy ABANDON."""
+    """A workflow that is told to close under a suspension must not lose its child with the policy ABANDON."""
     workers.start(rig.root(name), name, "Parent", "detach", queue)
     rig.cli("suspend", name, "--reason", "a look")
     rig.signal(name, "begin")
-    has_event(rig, name, "TIMER_STARTED")
+    has_event(rig, name, NO_CARRIER)
     rig.signal(name, "end")
-    if rig.ended(name, 40) == "RUNNING":
-        return f"the suspension keeps {name} open"
-    rig.cli("resume", name)
+    if closed := mend_refused_close(rig, name, name):
+        return closed
+    if rig.ended(name, PATIENCE) == "RUNNING":
+        return f"{name} stays open after the resume"
     if rig.temporal("workflow", "signal", "-w", f"{name} child", "--name", "go", must=False).returncode:
         return "the detached child never started"
     return (status := rig.ended(f"{name} child", 40)) != "COMPLETED" and f"the detached child is {status}"

@@ -5,7 +5,7 @@ The worker fails a workflow that panics, and has no cache, so it replays the his
 """
 
 import rig as parts
-from endingsrig import endings, verdict
+from endingsrig import GO_MEND, endings, verdict
 
 GO = """package main
 
@@ -33,8 +33,9 @@ func Parent(ctx workflow.Context, how string) error {
 		workflow.GetSignalChannel(ctx, "begin").Receive(ctx, nil)
 		options.ParentClosePolicy = enums.PARENT_CLOSE_POLICY_ABANDON
 	}
-	workflow.ExecuteChildWorkflow(workflow.WithChildOptions(ctx, options), Child)
+	child := workflow.ExecuteChildWorkflow(workflow.WithChildOptions(ctx, options), Child)
 	workflow.GetSignalChannel(ctx, "end").Receive(ctx, nil)
+	mend(ctx, child)
 	switch how {
 	case "cancel":
 		return workflow.RequestCancelExternalWorkflow(ctx, options.WorkflowID, "").Get(ctx, nil)
@@ -79,7 +80,7 @@ def body(rig):
     failing = "worker.Options{WorkflowPanicPolicy: worker.FailWorkflow, DeadlockDetectionTimeout: time.Minute, "
     parts.GO_WORKER = parts.GO_WORKER.replace("worker.Options{", failing)
     rig.temporal_server()
-    workers = rig.build_go(GO)
+    workers = rig.build_go(GO + GO_MEND)
     workers.work(NO_CACHE="1", NO_SWEEP="1")
     return verdict(endings(rig, workers))
 

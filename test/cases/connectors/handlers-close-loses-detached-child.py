@@ -1,10 +1,10 @@
 # mark: fixed
-"""A suspension must only delay a detached child, also if a TypeScript workflow closes from a signal handler.
+"""A suspension must not lose a detached child, also if a TypeScript workflow closes from a signal handler.
 
 With --control the main function closes it.
 """
 
-from endingsrig import detached_child, verdict
+from endingsrig import TS_MEND, detached_child, verdict
 from rig import CONTROL, main
 
 TS = """import * as wf from "@temporalio/workflow";
@@ -15,9 +15,10 @@ export const Child = () => signal("go");
 
 export async function Parent() {
   await signal("begin");
-  void wf.startChild(Child, { workflowId: "detached child", parentClosePolicy: "ABANDON" });
-  if (IN_MAIN) await signal("end").then(fail);
-  wf.setHandler(wf.defineSignal("end"), fail);
+  const start = wf.startChild(Child, { workflowId: "detached child", parentClosePolicy: "ABANDON" });
+  const close = () => mend(start).then(fail);
+  if (IN_MAIN) await signal("end").then(close);
+  wf.setHandler(wf.defineSignal("end"), close);
   await wf.condition(() => false);
 }
 """
@@ -25,7 +26,7 @@ export async function Parent() {
 
 def body(rig):
     rig.temporal_server()
-    workers = rig.build_ts(TS.replace("IN_MAIN", str(CONTROL).lower()))
+    workers = rig.build_ts(TS.replace("IN_MAIN", str(CONTROL).lower()) + TS_MEND)
     workers.work()
     return verdict([detached_child(rig, workers)])
 

@@ -5,9 +5,9 @@ The mended code sleeps and returns, and must start that child. With --control th
 """
 
 import rig as parts
-from endingsrig import has_event
+from endingsrig import EARLY_CLOSE, GO_MEND, NO_CARRIER, has_event
 
-GO = open("test/cases/connectors/go-workflow-loses-live-work.py").read().split('"""')[3]
+GO = open("test/cases/connectors/go-workflow-loses-live-work.py").read().split('"""')[3] + GO_MEND
 END = """switch how {
 case "detach":
 	if os.Getenv("MENDED") == "" {
@@ -24,9 +24,10 @@ def body(rig):
     workers.start(rig.root("run"), "w", "Parent", "detach")
     rig.cli("suspend", "run", "--reason", "a look")
     rig.signal("w", "begin")
-    has_event(rig, "w", "TIMER_STARTED")
+    has_event(rig, "w", NO_CARRIER)
     rig.signal("w", "end")
-    has_event(rig, "w", "WORKFLOW_EXECUTION_COMPLETED" if parts.CONTROL else "the end")
+    rig.cli("resume", "run")
+    has_event(rig, "w", "WORKFLOW_EXECUTION_COMPLETED" if parts.CONTROL else EARLY_CLOSE)
     worker.terminate()
     worker.wait(30)
     workers.work(MENDED="1")

@@ -1,4 +1,4 @@
-# mark: sometimes
+# mark: fixed
 """A workflow starts a child with the policy ABANDON, sleeps for 2 s and completes, while the authority is paused for 25 s.
 The child must have run once the cluster is back. With --control nothing is paused."""
 

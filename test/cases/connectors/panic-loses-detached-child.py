@@ -1,13 +1,13 @@
 # mark: fixed
-"""A suspension must only delay a detached child, also if a Go workflow panics under the policy FailWorkflow.
+"""A suspension must not lose a detached child, also if a Go workflow panics under the policy FailWorkflow.
 
 With --control the workflow returns.
 """
 
 import rig as parts
-from endingsrig import detached_child, verdict
+from endingsrig import GO_MEND, detached_child, verdict
 
-GO = open("test/cases/connectors/go-workflow-loses-live-work.py").read().split('"""')[3]
+GO = open("test/cases/connectors/go-workflow-loses-live-work.py").read().split('"""')[3] + GO_MEND
 
 
 def body(rig):

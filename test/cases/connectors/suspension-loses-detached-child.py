@@ -7,6 +7,8 @@ With --control nothing is suspended.
 
 from rig import CONTROL, main, wait_for
 
+from patience import PATIENCE
+
 GO = """package main
 
 import (
@@ -43,7 +45,7 @@ def body(rig):
     rig.ended("parent", 10)
     if not CONTROL:
         rig.cli("resume", "run")
-    paid = wait_for(rig.effects, 25)
+    paid = wait_for(rig.effects, PATIENCE)
     return not paid, f"the parent is {rig.status('parent')}, and its child has made {len(paid)} payments"
 
 

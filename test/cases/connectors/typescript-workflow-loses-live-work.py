@@ -5,7 +5,7 @@ The worker has no cache, so it replays the history for every task.
 """
 
 import rig as parts
-from endingsrig import endings, verdict
+from endingsrig import TS_MEND, endings, verdict
 
 TS = """import * as wf from "@temporalio/workflow";
 const { Pay, Read, Send } = wf.proxyActivities({ startToCloseTimeout: "1h", retry: { maximumAttempts: 1 } });
@@ -19,12 +19,13 @@ export async function Child() {
 export async function Parent(how) {
   const workflowId = `${wf.workflowInfo().workflowId} child`;
   if (how === "detach") await signal("begin");
-  void wf.startChild(Child, { workflowId, parentClosePolicy: how === "detach" ? "ABANDON" : "TERMINATE" });
+  const start = wf.startChild(Child, { workflowId, parentClosePolicy: how === "detach" ? "ABANDON" : "TERMINATE" });
   if (how === "aside") {
     wf.setHandler(wf.defineSignal("end"), async () => { throw wf.ApplicationFailure.nonRetryable("aside"); });
     await wf.condition(() => false);
   }
   await signal("end");
+  await mend(start);
   if (how === "cancel") await wf.getExternalWorkflowHandle(workflowId).cancel();
 }
 
@@ -51,7 +52,7 @@ def body(rig):
     )
     rig.temporal_server()
     rig.service = "tickets"
-    workers = rig.build_ts(TS)
+    workers = rig.build_ts(TS + TS_MEND)
     workers.work(NO_CACHE="1", NO_SWEEP="1")
     return verdict(endings(rig, workers))
 

@@ -48,7 +48,8 @@ type step struct {
 	// key, and "undo" is exempt. "fail once" fails the workflow's first attempt. "frozen" fails as SUSPENDED.
 	// "late" files a ticket once the root "sinking" is revoked, and the local "gated" once the root "gate" exists.
 	// "start" starts a child and does not wait, and "say" returns the ID. "scoped" takes its steps in a context
-	// that it then cancels, and "ignore" goes on after their failure. The rest are in unchanged_test.go.
+	// that it then cancels, and "ignore" goes on after their failure. "detach" is "abandon" with no wait for the
+	// child's start. The rest are in unchanged_test.go.
 	Do string `json:"do"`
 	// ID and Steps are a child's.
 	ID    string `json:"id,omitempty"`
@@ -222,7 +223,8 @@ var anyToken = regexp.MustCompile(token.Prefix + `[\w-]`)
 // replayAll requires that no run's history holds a token, and that the worker replays each of them.
 // It must also replay those of earlier releases. In 0.3.0 a child is started with no spawn before it.
 // In 0.4.0 a timer beats an activity, and activities, a local one and a child wait out a suspension.
-// In 0.5.0 a child is cancelled with no question before it.
+// In 0.5.0 a child is cancelled with no question before it. In 0.7.0 a detached child starts at once, after a resume,
+// or as its suspended parent closes, which then hands a signal to its next run or meets a request to cancel.
 func (r *rig) replayAll(language string) {
 	listed, err := r.temporal.ListWorkflow(r.Ctx, &workflowservice.ListWorkflowExecutionsRequest{})
 	r.Must(err)

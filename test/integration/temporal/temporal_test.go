@@ -51,8 +51,8 @@ func (r *rig) runScenarios(language string, client func(*rig)) {
 		"cancelled while held": cancelledWhileHeld, "running activity": runningActivity,
 		"continuing parent": continuingParent, "ended token": endedToken, "long suspension": longSuspension,
 		"untied activity": untiedActivity, "deferred cancel": deferredCancel,
-		"rebound while suspended": reboundWhileSuspended,
-		"stopped workflow":        stoppedWorkflow, "stopped parent": stoppedParent,
+		"rebound while suspended": reboundWhileSuspended, "detached child": detachedChild,
+		"stopped workflow": stoppedWorkflow, "stopped parent": stoppedParent, "early close": earlyClose,
 	} {
 		running.Go(func() { r.runScenario(name, scenario) })
 	}

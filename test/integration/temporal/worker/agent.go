@@ -54,11 +54,13 @@ func agent(ctx workflow.Context, steps []step) (results []string, err error) {
 				WorkflowID: s.ID, RetryPolicy: childRetry,
 			})
 			err = workflow.ExecuteChildWorkflow(ctx, agent, s.Steps).Get(ctx, &more)
-		case "abandon":
+		case "abandon", "detach":
 			ctx, _ = workflow.NewDisconnectedContext(workflow.WithChildOptions(ctx, workflow.ChildWorkflowOptions{
 				WorkflowID: s.ID, RetryPolicy: childRetry, ParentClosePolicy: enumspb.PARENT_CLOSE_POLICY_ABANDON,
 			}))
-			err = workflow.ExecuteChildWorkflow(ctx, agent, s.Steps).GetChildWorkflowExecution().Get(ctx, nil)
+			if child := workflow.ExecuteChildWorkflow(ctx, agent, s.Steps); s.Do == "abandon" {
+				err = child.GetChildWorkflowExecution().Get(ctx, nil)
+			}
 		case "start":
 			ctx = workflow.WithWorkflowID(ctx, s.ID)
 			err = workflow.ExecuteChildWorkflow(ctx, agent, s.Steps).GetChildWorkflowExecution().Get(ctx, nil)

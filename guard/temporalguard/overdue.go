@@ -1,29 +1,27 @@
 package temporalguard
 
 import (
-	"errors"
+	"context"
+	"slices"
 
-	commonpb "go.temporal.io/api/common/v1"
 	historypb "go.temporal.io/api/history/v1"
 	"go.temporal.io/sdk/interceptor"
-	"go.temporal.io/sdk/temporal"
 	"go.temporal.io/sdk/workflow"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/reason"
 )
 
-// A run that starts overdue children closes one workflow task after its code has returned. Meanwhile it refuses
-// updates, and keeps signals for the run that continues it. After a request to cancel, no run continues it.
-// See journal/bugs/temporal/detached-childs-start-loses-signal.md.
+// This file serves stored histories. Release 0.7.0 held a detached child's start across workflow tasks, and called the
+// child overdue once it had met a suspension. A run started such children after its code had returned, closed one task
+// later, and handed the signals of that moment to the run that continued it.
+// This release begins no such close. See journal/a-detached-child-starts-in-its-task.md.
 
 const (
 	// signalsHeader holds a History of the signals. Their arguments are still encoded as their senders left them.
 	signalsHeader = "rootfence-signals"
 	// senderKey, in that header's metadata, names the run. A retry and a cron run inherit the header.
 	senderKey = "run"
-	// maxHandedOn bounds the bytes of the next run's arguments and signals, which Temporal limits.
-	maxHandedOn = 3 << 19
 )
 
 // runPhase says whether a run's own code can still take a signal.
@@ -35,52 +33,20 @@ const (
 	closing
 )
 
-// signal is one that came before the run's code began, or after it returned.
+// signal is one that came before the run's code began.
 type signal struct {
 	ctx workflow.Context
 	in  *interceptor.HandleSignalInput
 }
 
 func (w *workflowRunner) HandleSignal(ctx workflow.Context, in *interceptor.HandleSignalInput) error {
-	if w.calls.phase != inCode {
-		w.signals = append(w.signals, signal{ctx, in})
-	}
 	if w.calls.phase == closing {
 		return nil
 	}
+	if w.calls.phase == beforeCode {
+		w.signals = append(w.signals, signal{ctx, in})
+	}
 	return w.Next.HandleSignal(ctx, in)
-}
-
-func (w *workflowRunner) ValidateUpdate(ctx workflow.Context, in *interceptor.UpdateInput) error {
-	if w.calls.phase == closing {
-		return temporal.NewApplicationError("this run is closing; send the update again", string(reason.Unavailable))
-	}
-	return w.Next.ValidateUpdate(ctx, in)
-}
-
-// handSignalsOn puts the signals that came as the run was closing in the next run's header, if end asks for one.
-func (w *workflowRunner) handSignalsOn(ctx workflow.Context, end error) {
-	next, continues := errors.AsType[*workflow.ContinueAsNewError](end)
-	if !continues || len(w.signals) == 0 || next.Header == nil {
-		return
-	}
-	var late historypb.History
-	room := maxHandedOn - next.Input.Size()
-	for _, s := range w.signals {
-		event := &historypb.HistoryEvent{Attributes: &historypb.HistoryEvent_WorkflowExecutionSignaledEventAttributes{
-			WorkflowExecutionSignaledEventAttributes: &historypb.WorkflowExecutionSignaledEventAttributes{
-				SignalName: s.in.SignalName, Input: s.in.Arg,
-			},
-		}}
-		if room -= event.Size(); room < 0 {
-			break
-		}
-		late.Events = append(late.Events, event)
-	}
-	data, _ := proto.Marshal(&late) // All of it was decoded from such messages.
-	next.Header.Fields[signalsHeader] = &commonpb.Payload{
-		Metadata: map[string][]byte{senderKey: []byte(runID(ctx))}, Data: data,
-	}
 }
 
 // takeHandedSignals delivers the last run's signals, ahead of those that this run has had so far.
@@ -113,3 +79,34 @@ func (w *workflowRunner) takeHandedSignals(ctx workflow.Context) error {
 	}
 	return nil
 }
+
+// startOverdue replays a close that started the overdue children, without carriers.
+func (c *workflowCalls) startOverdue(ctx workflow.Context) {
+	if len(c.overdue) == 0 || !workflow.IsReplaying(ctx) || !c.has(ctx, "rootfence-starts-detached", "0.7.0") {
+		return
+	}
+	c.phase = closing
+	// Another child's spawn may be refused meanwhile.
+	held := func() int { return slices.IndexFunc(c.overdue, func(child *childTap) bool { return !child.released }) }
+	for workflow.Await(ctx, func() bool { return len(c.overdue) == 0 || held() >= 0 }) == nil && held() >= 0 {
+		c.overdue[held()].startNow(ctx)
+	}
+}
+
+func (t *childTap) noteOverdue() {
+	if t.detached && !t.released && !slices.Contains(t.calls.overdue, t) {
+		t.calls.overdue = append(t.calls.overdue, t)
+	}
+}
+
+// startOverdueAtPanic replays a panic that closed its run.
+func (c *workflowCalls) startOverdueAtPanic(ctx workflow.Context) {
+	if len(c.overdue) == 0 || !workflow.IsReplaying(ctx) {
+		return
+	}
+	_ = workflow.ExecuteLocalActivity(forOwnActivity(ctx), rootfenceReadPanicPolicy).Get(ctx, nil)
+	c.startOverdue(ctx)
+}
+
+// rootfenceReadPanicPolicy does nothing. Its name is in histories.
+func rootfenceReadPanicPolicy(context.Context) error { return nil }
