@@ -14,7 +14,9 @@ check() {
   model=$1 flag=$2 name=$(basename "$1")
   cd "$(mktemp -d "$work/XXXXXX")"
   spin "-D$flag" -a "$model" >/dev/null
-  "${CC:-cc}" -w -O2 -DSAFETY -o pan pan.c
+  # A mutant's search ends early, so the optimizer would cost more time than it saves.
+  [ "$flag" = DESIGN ] && level=-O2 || level=-O0
+  "${CC:-cc}" -w "$level" -DSAFETY -o pan pan.c
   ./pan -m1000000 >result.txt 2>&1 || true
   if [ "$flag" != DESIGN ]; then
     broken=$(grep -m1 -o 'assertion violated.*' result.txt) || fail "no counterexample"
