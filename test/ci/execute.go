@@ -46,7 +46,10 @@ func execute(ctx context.Context, j *job, logs string) result {
 	command := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	command.Dir, command.Stdout, command.Stderr = j.dir, log, log
 	command.Env = slices.Concat(command.Environ(), j.env, []string{mark})
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	// Linux can share the cores out by session, and then a job with many threads does not delay one with few.
+	// That would undo `nice`, which counts only within a session.
+	ownSession := j.class == clocked && !isNiced()
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: ownSession, Setpgid: !ownSession}
 	command.WaitDelay = time.Second // After Cancel has returned, the first process is killed.
 	command.Cancel = func() error {
 		printStacks(log, command.Process.Pid, mark)
@@ -64,6 +67,12 @@ func execute(ctx context.Context, j *job, logs string) result {
 		_ = syscall.Kill(pid, syscall.SIGKILL) // It may have just ended.
 	}
 	return r
+}
+
+func isNiced() bool {
+	const usual = 20 // Linux returns 20 less the nice value.
+	priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0)
+	return err == nil && priority < usual
 }
 
 // printStacks ends a job's processes with the signal at which Go prints its stacks, each to its own output.

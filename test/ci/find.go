@@ -33,8 +33,8 @@ type finder struct {
 	cores   int
 	verbose bool
 
-	jobs             []*job
-	setup, generated *job
+	jobs                         []*job
+	setup, generated, casesBuilt *job
 }
 
 // add completes a job from the table. Cores that the job already has are the least that are kept for it.
@@ -79,6 +79,7 @@ func (f *finder) find() ([]*job, error) {
 	settled := []*job{f.setup, f.generated}
 	f.add(job{name: "tidy", class: build, argv: []string{"make", "check-tidy"}, after: settled})
 	linter := f.addBuild("linter", "make", "linter")
+	f.casesBuilt = f.addBuild("cases", f.casesCommand("--build")...)
 	f.addComputation("lint", append(settled, linter), 0.125, "make", "lint")
 	for _, find := range []func() error{f.findModels, f.findGoTests, f.findCases} {
 		if err := find(); err != nil {
@@ -140,18 +141,20 @@ func (f *finder) findModels() error {
 	return nil
 }
 
+func (f *finder) casesCommand(args ...string) []string {
+	return append([]string{"test/cases/run", "--programs", filepath.Join(f.work, "cases")}, args...)
+}
+
 func (f *finder) findCases() error {
-	const run = "test/cases/run"
-	names, err := lines("", run, "--list")
+	names, err := lines("", f.casesCommand("--list")...)
 	if err != nil {
 		return err
 	}
 	f.add(job{name: "lint:cases", class: build, argv: []string{"make", "lint-cases"}, needs: []*job{f.setup}})
-	programs := "--programs=" + filepath.Join(f.work, "cases")
-	built, writers := f.addBuild("cases", run, programs, "--build"), f.named(writesSDKs)
+	writers := f.named(writesSDKs)
 	for _, name := range names {
-		j := f.add(job{name: "case:" + name, argv: []string{run, programs, "--exact", name}})
-		j.needs = []*job{f.setup, built}
+		j := f.add(job{name: "case:" + name, argv: f.casesCommand("--exact", name)})
+		j.needs = []*job{f.setup, f.casesBuilt}
 		if readsSDKs.MatchString(name) {
 			j.after = writers
 		}

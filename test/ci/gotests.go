@@ -65,7 +65,8 @@ func (f *finder) addPackage(s suite, path, dir string, compiled *job) {
 	needs := []*job{f.add(job{name: "link:" + name, class: build, argv: link, needs: []*job{compiled}})}
 	if path == "test/integration/rolling" {
 		releases := f.goTest(s, "build:releases", dir, program, "-test.run=^TestEachReleaseBuilds$")
-		releases.class, releases.needs = build, slices.Clone(needs)
+		// The cases have compiled most of these.
+		releases.class, releases.needs, releases.after = build, slices.Clone(needs), []*job{f.casesBuilt}
 		needs = append(needs, f.add(releases))
 	}
 	if s.kind == "integration" {

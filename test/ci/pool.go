@@ -15,6 +15,8 @@ const (
 	usedShare = 0.75
 	// While the machine is busier than usedShare, whatever the table says, each class gets only this share.
 	crowdedShare = 0.25
+	// While it is less busy than calm, the jobs are using less than the table says, and they get calmShare.
+	calm, calmShare = 0.5, 1.25
 	// clocklessShare is the most that clockless jobs get while clocked ones wait, which could otherwise start late.
 	clocklessShare = 0.375
 	// rampTime is the least in which clocked jobs fill the machine, since most begin by starting clusters.
@@ -124,8 +126,14 @@ func (p *pool) next(busy float64) *job {
 	}
 	fits := func(j *job, beside, share float64) bool { return beside == 0 || beside+p.weight(j) <= share*p.cores }
 	hasRoom := func(j *job) bool {
-		crowded := busy > usedShare && !fits(j, used[j.class], crowdedShare)
-		return !crowded && fits(j, used[clocked]+used[clockless], usedShare)
+		all := used[clocked] + used[clockless]
+		switch {
+		case busy < calm:
+			return fits(j, all, calmShare)
+		case busy > usedShare:
+			return fits(j, all, usedShare) && fits(j, used[j.class], crowdedShare)
+		}
+		return fits(j, all, usedShare)
 	}
 	mustWait := func(earlier *job) bool { return unended[earlier] || p.failed[earlier] }
 	for _, j := range p.waiting {

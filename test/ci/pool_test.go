@@ -80,24 +80,19 @@ func eightJobs() (jobs []*job) {
 	return jobs
 }
 
-func TestAQuarterOfTheCoresStaysIdle(t *testing.T) {
-	tr := &trial{cores: 16}
-	if tr.run(t, eightJobs()...); tr.peak != 12 || tr.err != nil {
-		t.Errorf("%v cores were given out, and the run ended with %v", tr.peak, tr.err)
-	}
-}
-
-func TestACrowdedMachineGetsFewJobsAndStillEnds(t *testing.T) {
-	tr := &trial{cores: 16, busy: 1}
-	if tr.run(t, eightJobs()...); tr.peak != 4 || tr.err != nil {
-		t.Errorf("%v cores were given out, and the run ended with %v", tr.peak, tr.err)
+func TestTheBusierTheMachineTheFewerCoresAreGivenOut(t *testing.T) {
+	for busy, want := range map[float64]float64{0.2: 10, 0.7: 6, 1: 2} {
+		tr := &trial{cores: 8, busy: busy}
+		if tr.run(t, eightJobs()...); tr.peak != want || tr.err != nil {
+			t.Errorf("at %v, %v cores were given out, and the run ended with %v", busy, tr.peak, tr.err)
+		}
 	}
 }
 
 func TestTheLongestChainStartsFirstAndNoneOvertakes(t *testing.T) {
 	first, second := newJob("first", clocked, 2, 20), newJob("second", clocked, 1, 60)
 	second.after = []*job{first}
-	tr := &trial{cores: 4}
+	tr := &trial{cores: 4, busy: 0.7}
 	tr.run(t, newJob("small", clocked, 1, 10), newJob("wide", clocked, 30, 70), first, second)
 	if got := tr.order(); got != "first wide second small" || tr.began["wide"] < tr.ended["first"] {
 		t.Errorf("the jobs began as %q: %v", got, tr.began)

@@ -30,7 +30,10 @@ func TestEachReleaseBuilds(t *testing.T) {
 	for _, commit := range []string{
 		secondRelease, thirdRelease, fourthRelease, fifthRelease, sixthRelease, seventhRelease,
 	} {
-		run(t, "", localtest.Release(t, commit), "--help")
+		t.Run(commit[:8], func(t *testing.T) {
+			t.Parallel()
+			run(t, "", localtest.Release(t, commit), "--help")
+		})
 	}
 }
 
