@@ -53,9 +53,6 @@ func (u *unary) Invoke(ctx context.Context, method string, request, reply any, _
 		// A node would draw another for each attempt, and call the name taken by the key that the first has made.
 		request = &apiv1.CreateKeyRequest{Name: key.GetName(), Roles: key.GetRoles(), Secret: access.NewKey()}
 	}
-	if err := u.checkVersion(ctx, request); err != nil {
-		return err
-	}
 	request, err := u.withChangeID(ctx, request)
 	if err != nil {
 		return err

@@ -170,9 +170,6 @@ func (l *liveRules) Resolve(ctx context.Context, attempt guard.Attempt) (guard.R
 		return guard.Resolution{}, err
 	}
 	to.allowed = l.last.Load().settings.GetAllow()
-	if l.keeper.ClusterIsAtVersion6() {
-		to.scope, to.allowed = "", nil // The owner cannot give --job-allow until the upgrade has ended.
-	}
 	if to.identity == "" || to.identity == r.identity {
 		return l.decide(ctx, r, attempt, scope, to)
 	}

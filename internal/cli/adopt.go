@@ -22,8 +22,8 @@ func newAdoptCommand() *cobra.Command {
 	var answers adoptAnswers
 	command := &cobra.Command{
 		Use:   "adopt --config FILE",
-		Short: "Take over a node's data from below cluster version 5",
-		Long: `Take over the data that an earlier release left below cluster version 5.
+		Short: "Take over a node's data from below cluster version 7",
+		Long: `Take over the data that an earlier release left below cluster version 7.
 
 Stop every node of the cluster. Run this once for each node, on its machine and
 as its user, and then start them all with this program. It only adds two empty
@@ -54,7 +54,7 @@ the credential file.`,
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "%s %s. Start %s once no node runs below cluster version 5.\n",
+			_, err = fmt.Fprintf(command.OutOrStdout(), "%s %s. Start %s once no node runs below cluster version 7.\n",
 				c.DataDir, outcome, c.Name)
 			return err
 		},
@@ -80,7 +80,7 @@ func (a adoptAnswers) check(c *config.Node, adoption node.Adoption) error {
 			proxies = append(proxies, service.Name)
 		}
 	}
-	if len(proxies) > 0 && !a.formerKeysHandled {
+	if len(proxies) > 0 && !adoption.KeptFormerKeys && !a.formerKeysHandled {
 		open = append(open, fmt.Errorf("was an upstream key of %s ever replaced? The earlier release did not store "+
 			"it, so an answer that quotes it would show it to an agent; end each such key at its API, or add "+
 			"`secret = KEY` to the credential file, and then add --former-keys-handled", strings.Join(proxies, " or ")))

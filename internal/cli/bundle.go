@@ -13,7 +13,6 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/cli/incident"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 type bundleFlags struct {
@@ -84,12 +83,6 @@ func (f *bundleFlags) write(
 	c, err := f.cluster.connect(command.Context())
 	if err != nil {
 		return nil, err
-	}
-	if err := topology.Version(c.Map().ClusterVersion).Require(topology.SixthVersion, "a period"); err != nil {
-		if isPeriod {
-			return nil, err
-		}
-		return f.writeList(command, trust, ids) // During an upgrade. Its index does not say that it is whole.
 	}
 	request := &apiv1.SignIndexRequest{Incident: f.title, IncidentId: string(f.selection.incidentID)}
 	if isPeriod {

@@ -7,16 +7,10 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/server/config"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
 func createEdgeKey(command *cobra.Command, cluster *clusterFlags, key *apiv1.CreateKeyRequest) error {
-	reply, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.GetMap, &apiv1.GetMapRequest{})
-	if err == nil && topology.Version(reply.Map.GetClusterVersion()) < topology.SixthVersion {
-		say(command.ErrOrStderr(), "The edge serves no proxy until every node is upgraded, and you run this again.")
-		return nil
-	}
 	if _, err := callCluster(command.Context(), cluster, apiv1.ClusterClient.CreateKey, key); err != nil {
 		return fmt.Errorf("the edge's API key may not exist yet, so run this again: %w", err)
 	}

@@ -296,8 +296,7 @@ func answers(health *apiv1.Health, node string) bool {
 func hasArrived(g *apiv1.GroupHealth, node string) bool {
 	isThere := func(r *apiv1.ReplicaStatus) bool { return r.Node == node && r.Ready }
 	isSaving := func(r *apiv1.ReplicaStatus) bool {
-		return r.Ready && slices.Contains(g.Members, r.Node) && !r.MembersSaved &&
-			r.Version >= uint32(topology.SeventhVersion)
+		return r.Ready && slices.Contains(g.Members, r.Node) && !r.MembersSaved
 	}
 	return g.Leader != "" && !g.Moving && slices.ContainsFunc(g.Replicas, isThere) &&
 		!slices.ContainsFunc(g.Replicas, isSaving)

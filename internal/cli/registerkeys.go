@@ -12,7 +12,6 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/server/config"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // keyEdit is a change of a plan's keys. The plan was checked against health, before the change.
@@ -32,11 +31,7 @@ func (e *keyEdit) register(ctx context.Context) error {
 	return e.swap(ctx, e.health.Fingerprints, e.plan.Secrets.Fingerprints())
 }
 
-// swap does nothing while a node of the release before runs. Only what the nodes say is checked then.
 func (e *keyEdit) swap(ctx context.Context, before, after *apiv1.KeyFingerprints) error {
-	if topology.Version(e.health.ClusterVersion) < topology.SixthVersion {
-		return nil
-	}
 	request := &apiv1.RegisterKeysRequest{Before: before, After: after}
 	_, err := callCluster(ctx, e.cluster, apiv1.ClusterClient.RegisterKeys, request)
 	return err

@@ -32,9 +32,6 @@ func addSharedService(
 	if err != nil {
 		return err
 	}
-	if err := m.ClusterVersion().Require(topology.SixthVersion, "--shared"); err != nil {
-		return err
-	}
 	nodes, err := e.plan.AddSharedService(service, m)
 	if err != nil {
 		return err

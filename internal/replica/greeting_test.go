@@ -18,7 +18,9 @@ func TestOnlyAnOlderProgramWithALogNeedsAdoption(t *testing.T) {
 		"an absent replica of any other": {1, 0, false},
 		"release 0.5.0, held back":       {4, 9, true},
 		"release 0.5.0, unclaimed":       {4 | 1<<13, 9, true},
-		"release 0.5.0":                  {5, 9, false},
+		"release 0.5.0":                  {5, 9, true},
+		"release 0.6.0":                  {6, 9, true},
+		"release 0.7.0":                  {7, 9, false},
 		"this release, just adopted":     {adoptedVersion, 9, false},
 		"the next release":               {topology.HighestVersion + 1, 9, false},
 	} {

@@ -18,6 +18,7 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/internal/dev/standin"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/stockgrpc"
 )
 
 const (
@@ -50,7 +51,11 @@ type Fleet struct {
 func Start(t *testing.T, spec local.Spec) *Fleet {
 	t.Helper()
 	f := &Fleet{T: t, Cluster: localtest.Start(t, spec)}
-	f.Client = localtest.Connect(t, f.Cluster.File)
+	if spec.Release == "" {
+		f.Client = localtest.Connect(t, f.Cluster.File)
+	} else {
+		f.connectToAnyRelease()
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	f.Ctx = ctx
@@ -58,6 +63,17 @@ func Start(t *testing.T, spec local.Spec) *Fleet {
 	f.Must(err)
 	f.trust = trust
 	return f
+}
+
+func (f *Fleet) connectToAnyRelease() {
+	config, err := f.Cluster.File.Config()
+	f.Must(err)
+	if config.TLS == nil {
+		config.Dial, config.MoveID = stockgrpc.DialAnyRelease, nil
+	}
+	f.Client, err = client.New(f.Context(), config)
+	f.Must(err)
+	f.Cleanup(func() { f.Client.Close() })
 }
 
 // KillAll kills every node.

@@ -68,19 +68,6 @@ func TestControlRollbackScripts(t *testing.T) {
 	})
 }
 
-// Before version 7, a suspect group revokes a key at once, which raises the version of its state.
-func TestControlRollbackScriptsAtVersion6(t *testing.T) {
-	t.Parallel()
-	apart := func(s script) plan {
-		p := s.plan()
-		p.archive.after, p.control, p.version = 100*ms, []uint64{5}, topology.SixthVersion
-		return p
-	}
-	runScriptsOn(t, apart, []script{
-		{"an old disk revokes a key in place of a lost revoke", three, revokeFollowsALostChange(revokeKey("leaked"))},
-	})
-}
-
 func createKey(secret, name string) *pb.ChangeControl {
 	hash := access.Hash(name)
 	key := &pb.StoredKey{Key: &apiv1.Key{Name: name, Roles: []string{string(access.Operator)}}, Hash: hash[:]}

@@ -32,12 +32,10 @@ func Error(err error) error {
 	if _, has := errors.AsType[*reason.Error](err); has || err == nil {
 		return err
 	}
-	s := status.Convert(err)
-	for _, d := range s.Details() {
-		if e, ok := d.(*apiv1.Error); ok && e.Reason != "" {
-			return reason.FromProto(e)
-		}
+	if detail := detailOf(err); detail != nil {
+		return reason.FromProto(detail)
 	}
+	s := status.Convert(err)
 	switch {
 	case s.Code() == codes.Unavailable && neverConnected(s.Message()):
 		return reason.Unavailable.Errorf("the node cannot be reached (%s); try again, or try another node", s.Message())
@@ -53,6 +51,15 @@ func Error(err error) error {
 		return reason.OutcomeUnknown.Errorf("the call was canceled before its answer came; try again with the same key")
 	}
 	return reason.OutcomeUnknown.Errorf("no answer came (%s); try again with the same key", s.Message())
+}
+
+func detailOf(err error) *apiv1.Error {
+	for _, d := range status.Convert(err).Details() {
+		if e, ok := d.(*apiv1.Error); ok && e.Reason != "" {
+			return e
+		}
+	}
+	return nil
 }
 
 // neverConnected recognizes the ways in which grpc-go fails to open a

@@ -38,6 +38,13 @@ func (s *site) expectRefusal(node, text string, command ...string) {
 	}
 }
 
+// adoptIfOlder prepares the data of release 0.5.0 or a later one, of which adopt asks nothing.
+func (s *site) adoptIfOlder() {
+	for _, node := range s.Names() {
+		must.Get(s.Run("adopt", "--config", s.SettingsPath(node)))
+	}
+}
+
 func (s *site) mount(node, dir string) {
 	must.Do(s.t, os.RemoveAll(s.dataDir(node)))
 	must.Do(s.t, os.Rename(dir, s.dataDir(node)))

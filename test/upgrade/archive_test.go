@@ -40,6 +40,7 @@ func (s *site) restore() *site {
 func TestAClusterGoesOnWithItsArchive(t *testing.T) {
 	forEachArchive(t, func(s *site) {
 		s.checkArchive()
+		s.adoptIfOlder()
 		must.Do(s.t, s.Start())
 		s.repeatExchanges()
 		s.restart()

@@ -29,6 +29,7 @@ func TestStopsSealsMovedRowsAndAMoveAreTakenOver(t *testing.T) { forEachHistory(
 func takeOverHistory(t *testing.T, fixture string) {
 	s := unpackSite(t, fixture)
 	s.checkArchive()
+	s.adoptIfOlder()
 	must.Do(t, s.Start())
 	s.repeatExchanges()
 	s.awaitMove()

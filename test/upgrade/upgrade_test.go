@@ -40,8 +40,8 @@ func TestEachReleaseIsTakenOver(t *testing.T) {
 		{name: "0c5f1f9", needsAdoption: true},
 		{name: "6d30ab2", needsAdoption: true},
 		{name: "d385cbd3", needsAdoption: true},
-		{name: "d3020d9e"},
-		{name: "879eaaa3", statesCover: true},
+		{name: "d3020d9e", needsAdoption: true},
+		{name: "879eaaa3", needsAdoption: true, statesCover: true},
 		{name: "87737a38", statesCover: true},
 	} {
 		for _, end := range []string{"stopped", "killed"} {

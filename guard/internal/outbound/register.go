@@ -112,13 +112,6 @@ func (k *Keeper) Problem() error {
 	return nil
 }
 
-// ClusterIsAtVersion6 reports that the cluster has said so. It does not wait.
-func (k *Keeper) ClusterIsAtVersion6() bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.register.servedSalt != nil && k.register.version < topology.SeventhVersion
-}
-
 // doubtWith returns why no agent's request may be sent with a file's secrets, or nil.
 func (k *Keeper) doubtWith(f file) error {
 	switch r := &k.register; {

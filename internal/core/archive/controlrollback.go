@@ -15,7 +15,7 @@ import (
 
 // The control group has no stream, so it compares itself with the newest restore point. On old disks a revoked API key
 // works again. So while it is suspect, nodes refuse every key, and it takes no change but a revoke, which it
-// keeps for later. Before version 7 it revokes a key at once.
+// keeps for later.
 
 // changePatience is how long after its start a leader lets changes wait for the store, before it refuses them.
 const changePatience = 2 * time.Second
@@ -80,8 +80,8 @@ func (m *pointMaker) ruleOutRollback(newest *Point, then func()) {
 	})
 }
 
-// lacksChanges leaves the revokes of keys out of both versions, and compares them by name. A suspect group makes
-// those, and each would otherwise raise its version past one change that it has lost.
+// lacksChanges leaves the revokes of keys out of both versions, and compares them by name. Before version 7 a suspect
+// group made those, and each would otherwise raise its version past one change that it has lost.
 func lacksChanges(state *pb.ControlState, point *pb.RestorePoint) bool {
 	if !namesRevokedKeys(point) {
 		return point.ControlVersion > state.Version

@@ -2,16 +2,15 @@ package archive
 
 import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // passesPerAfter is how often in Config.After a partition looks for old rows.
 const passesPerAfter = 8
 
-// moveOldRows gives the only copy of live rows to no store that is in doubt. From version 6 the cluster also scrubs it.
+// moveOldRows gives the only copy of live rows to no store that is in doubt.
 func (w *Worker) moveOldRows() {
 	sealed := w.host.Stream.state.Sealed > w.sealedBefore
-	if w.host.Leader.Version() < topology.SixthVersion || w.notReady() != nil || !w.auditor.passed || !sealed {
+	if w.notReady() != nil || !w.auditor.passed || !sealed {
 		w.end(&w.age, w.config.period(), nil)
 		return
 	}

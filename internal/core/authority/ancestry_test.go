@@ -135,9 +135,6 @@ func TestARootRefusesAncestorsThatItCannotKeep(t *testing.T) {
 		g.want(err, "")
 		return reason.FromProto(reply.(*pb.CarrierResultsList).Results[0].Errors[0])
 	}
-	g.version = topology.SixthVersion
-	g.want(adopt(1), reason.Unavailable)
-	g.version = topology.SeventhVersion
 	g.want(adopt(limits.AncestorsPerRoot+1), reason.TooLarge)
 	g.want(adopt(limits.AncestorsPerRoot), "")
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // A carrier's finish is its own word that its work is over. It fences nothing until a seal takes it (seal.go).
@@ -57,9 +56,7 @@ func (r *role) takeFinishCarrier(f *pb.FinishCarrier, reply replica.Answer[*pb.O
 		reply(others, res.refusal)
 	}
 	decide(r.loop, plan, done, func() {
-		if err := r.checkVersion(topology.SixthVersion); err != nil {
-			reply(nil, err)
-		} else if r.leader.LowOnDisk() {
+		if r.leader.LowOnDisk() {
 			reply(nil, errLowOnDisk)
 		} else {
 			finish := &pb.FinishCarrier{Root: f.Root, Carrier: f.Carrier}

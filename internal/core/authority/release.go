@@ -149,10 +149,6 @@ func (r *asker) askLiveHolders(carriers []ident.Carrier, done func(live liveRoot
 	holders = slices.CompactFunc(holders, bytes.Equal)
 	r.askStates(asCarriers(holders), func(states []liveness, stopped []*pb.Subset) {
 		live := liveRoots{stopped: stopped}
-		if len(stopped) > 0 && r.checkVersion(topology.SixthVersion) != nil {
-			done(liveRoots{}) // This log cannot say yet what they have stopped.
-			return
-		}
 		for i, state := range states {
 			if state == onlySuspended {
 				state = stillHeld
@@ -226,9 +222,6 @@ func (r *releaser) planReleases(request *pb.Releases, live liveRoots) *pb.Releas
 		h := r.holding(carrier)
 		if r.releaseOfEnded(carrier) != nil {
 			continue
-		}
-		if asked.StopIndex != ownRevoke && r.checkVersion(topology.SixthVersion) != nil {
-			continue // This log cannot say yet that a stop asks.
 		}
 		// A birth root releases only carriers that had a grant. One that another root only listed is released for it.
 		birth := r.revokes[r.cutOf(carrier.Birth, carrier)]

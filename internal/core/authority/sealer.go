@@ -9,7 +9,6 @@ import (
 	"github.com/rootfence/rootfence/internal/core/manifest"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -114,7 +113,7 @@ type sealer struct {
 
 func (r *sealer) step() {
 	for _, c := range r.takeCrowded() {
-		if r.busy[c.root] || r.leader.Version() < topology.SixthVersion || r.leader.LowOnDisk() {
+		if r.busy[c.root] || r.leader.LowOnDisk() {
 			continue
 		}
 		r.busy[c.root] = true

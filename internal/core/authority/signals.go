@@ -15,7 +15,6 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/selector"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -160,10 +159,6 @@ func (r *signaler) takeClaimSignal(request *pb.ClaimSignal, reply replica.Answer
 }
 
 func (r *signaler) takeFixSignal(request *pb.FixSignal, reply replica.Answer[*pb.FixSignal]) {
-	if err := r.checkVersion(topology.SixthVersion); err != nil && request.Unchecked != nil {
-		reply(nil, err)
-		return
-	}
 	entry := &pb.ShardEntry{Command: &pb.ShardEntry_FixSignal{FixSignal: request}}
 	r.submitSignal(entry, request.Digest, func(res result) { reply(res.fixed, res.refusal) })
 }

@@ -12,8 +12,6 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
-	"github.com/rootfence/rootfence/reason"
 )
 
 func TestASignalIsRememberedWhileItCouldBeAcceptedAndThenForgotten(t *testing.T) {
@@ -128,10 +126,6 @@ func TestAShardKeepsTheFirstFewUncheckedEventsOfAnID(t *testing.T) {
 		digest := sha256.Sum256([]byte(text))
 		return &pb.FixSignal{Digest: digest[:], Unchecked: &pb.UncheckedEvent{Token: token[:], Text: []byte(text)}}
 	}
-	g.version = topology.FifthVersion
-	_, err := g.ask(g.nameIn("any", 0), fix("early"))
-	g.want(err, reason.Unavailable)
-	g.version = topology.SixthVersion
 	for _, text := range []string{"a", "b", "a", "c", "d", "e"} {
 		g.tell(fix(text))
 		g.restart()

@@ -14,7 +14,6 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/spawns"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -27,14 +26,6 @@ import (
 //
 // The parent's home shard orders its rebinds and its steps' births. Each looks for the other after its own entry, so
 // the later one always sees the earlier. See journal/steps-move-with-their-parent.md.
-
-// checkTie refuses what this shard's log may not have yet.
-func (r *loop) checkTie(tie pb.Tie) error {
-	if tie == pb.Tie_TIE_UNSPECIFIED {
-		return nil
-	}
-	return r.checkVersion(topology.SixthVersion)
-}
 
 // follows reports a rebind that no caller has asked for. The parent's rebind has been checked and audited.
 func follows(tie pb.Tie) bool { return tie == pb.Tie_TIE_NEWER_ROOT || tie == pb.Tie_TIE_OLDER_ROOT }
@@ -70,7 +61,7 @@ func (r *spawner) checkStepsParent(parent ident.Carrier) error {
 	case r.group.Owns(parent.Home()) && r.isLiveStep(parent):
 		return reason.Invalid.Errorf("a step cannot have steps; choose another kind")
 	}
-	return r.checkVersion(topology.SixthVersion)
+	return nil
 }
 
 // checkNotAlone refuses a step that a caller has named, unless it has followed its parent there already.

@@ -12,7 +12,6 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -61,16 +60,10 @@ func noteAccessTokens(
 	live = append(live, next)
 	slices.SortStableFunc(live, func(a, b *pb.AccessToken) int { return cmp.Compare(b.ExpiresMs, a.ExpiresMs) })
 	changed := proto.CloneOf(record)
-	version := (&draft{ControlState: state}).clusterVersion()
-	if version < topology.SeventhVersion {
-		// Running proxies of release 0.6.0 keep only the 32 that expire last, and would refuse for lack of the others.
-		changed.AccessTokens = live[:min(len(live), maxUpstreamSecrets)]
-		return answer, changed, nil
-	}
 	if countUnreleased(live) > limits.AccessTokens {
 		return nil, nil, errTooManyTokens
 	}
-	next.Trace, changed.AccessTokens, answer.ClusterVersion = r.Trace, live, uint32(version)
+	next.Trace, changed.AccessTokens, answer.ClusterVersion = r.Trace, live, servedVersion(state)
 	return answer, changed, nil
 }
 
@@ -116,8 +109,7 @@ func describeSiblings(state *pb.ControlState, service string, now time.Time) *ap
 			continue
 		}
 		// A call can outlast its service's tokens, and a token can outlast its service.
-		searches := len(other.AccessTokens) > 0 || d.clusterVersion() >= topology.SeventhVersion
-		if searches && d.service(other.Service) != nil {
+		if d.service(other.Service) != nil {
 			answer.AloneWithTokens = false
 		}
 		for _, t := range other.AccessTokens {

@@ -118,17 +118,6 @@ func TestEndSecretsKeepsTheTracesOfValidTokensAndFreesTheirRoom(t *testing.T) {
 	}
 }
 
-func TestTheRecordOfTokensStaysAsItWasBeforeVersion7(t *testing.T) {
-	d := &draft{ControlState: withProxy(t, topology.SixthVersion)}
-	for n := range 2 * maxUpstreamSecrets {
-		must.Do(t, d.recordToken("crm", n, &apiv1.TokenTrace{Length: 40}, 0))
-	}
-	kept := findUpstreamSecrets(d.ControlState, "crm").AccessTokens
-	if len(kept) != maxUpstreamSecrets || kept[0].Trace != nil {
-		t.Errorf("the record is %v", kept)
-	}
-}
-
 func TestAFullRecordRefusesANewSecretAndDropsNone(t *testing.T) {
 	d := &draft{ControlState: withProxy(t, topology.SeventhVersion)}
 	note := &pb.NoteSecrets{Service: "crm", Request: &apiv1.NoteSecretsRequest{}}

@@ -9,7 +9,6 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -42,7 +41,6 @@ func (r *role) hearEdge(poll *pb.WatchControl) bool {
 func (r *role) joinEdge(edge *pb.EdgeHolder, reply replica.Answer[*pb.ControlState]) {
 	d := &draft{ControlState: proto.CloneOf(r.proposed)}
 	err := cmp.Or(
-		d.clusterVersion().Require(topology.SixthVersion, "a proxy at an edge"),
 		limits.Text("the edge's holder", edge.Holder, limits.Holder),
 		limits.Text("the edge's name", edge.Name, limits.Address),
 		limits.Count("edges", len(d.Edges)+1, maxEdges))

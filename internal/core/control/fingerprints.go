@@ -9,15 +9,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
 // registerKeys is a compare-and-set. Of two copies of the operator's directory that change the same keys, one loses.
 func (d *draft) registerKeys(request *apiv1.RegisterKeysRequest) (*apiv1.AuditEvent, error) {
-	if err := d.clusterVersion().Require(topology.SixthVersion, "registering keys"); err != nil {
-		return nil, err
-	}
 	switch after := request.GetAfter(); {
 	case after.GetRevision() == 0 || len(after.Lists) == 0:
 		return nil, reason.Invalid.Errorf("there are no fingerprints to register")

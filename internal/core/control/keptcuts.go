@@ -133,8 +133,7 @@ func (r *role) keepCut(request *pb.KeepCut, reply replica.Answer[*pb.Empty]) {
 			delete(fresh, ident.Root(key))
 		}
 	}
-	if revoked || request.ControlVersion != r.proposed.Version || total+len(fresh) > maxKeptRoots ||
-		r.leader.Version() < topology.SeventhVersion {
+	if revoked || request.ControlVersion != r.proposed.Version || total+len(fresh) > maxKeptRoots {
 		reply(nil, errNotKept)
 		return
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -67,11 +66,7 @@ func (d *draft) checkRoles(key string, roles []string) ([]string, error) {
 	}
 	for _, text := range roles {
 		switch role := access.Role(text); role {
-		case access.Operator, access.Issuer, access.Revoker, access.Auditor, access.Edge:
-		case access.Attester:
-			if err := d.clusterVersion().Require(topology.SixthVersion, "the role attester"); err != nil {
-				return nil, err
-			}
+		case access.Operator, access.Issuer, access.Revoker, access.Auditor, access.Edge, access.Attester:
 		default:
 			name, namesKey := role.IssuerFor()
 			if issuer, ok := role.RevokerFor(); ok {

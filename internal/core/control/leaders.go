@@ -10,9 +10,6 @@ import (
 )
 
 func (d *draft) setLeaderZones(zones []string) (*apiv1.AuditEvent, error) {
-	if err := topology.Version(d.Map.ClusterVersion).Require(topology.SixthVersion, "a leader zone"); err != nil {
-		return nil, err
-	}
 	if slices.Equal(zones, d.Map.LeaderZones) {
 		return nil, nil
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 func TestLeaderZonesAreCheckedAndRecordedOnce(t *testing.T) {
@@ -28,9 +27,6 @@ func TestLeaderZonesAreCheckedAndRecordedOnce(t *testing.T) {
 			t.Errorf("%q got %v", zones, err)
 		}
 	}
-	state.Map.ClusterVersion = uint32(topology.FifthVersion)
-	refused("needs cluster version 6", "east")
-	state.Map.ClusterVersion = uint32(topology.SixthVersion)
 	refused("choose among east, west", "north")
 	refused("choose among east, west", "")
 	refused("named twice", "east", "east")

@@ -18,9 +18,17 @@ func TestTheMapNamesAMemberAsLeavingUntilItsMoveHasFinished(t *testing.T) {
 		}
 		return m.Version
 	}
-	version := check("below the seventh version", ask(t, g, move("control", "n3", "n4")).Map)
-	raise := &pb.RaiseVersion{Version: uint32(topology.SeventhVersion), MapVersion: version}
-	check("after the version's rise", ask(t, g, raise).Map, 3)
-	version = check("after the move back", ask(t, g, move("control", "n4", "n3")).Map, 4)
+	check("after a move", ask(t, g, move("control", "n3", "n4")).Map, 3)
+	version := check("after the move back", ask(t, g, move("control", "n4", "n3")).Map, 4)
 	check("after its end", ask(t, g, &pb.Repair{MapVersion: version, FinishedMoves: []uint32{1}}).Map)
+}
+
+func TestAStoredMapFromBeforeVersion7NamesItsFormerMembersAsLeavingOnceItRises(t *testing.T) {
+	g := newSoloGroup(t, emptyDB(t))
+	version := ask(t, g, move("control", "n3", "n4")).Map.Version
+	g.role.(*role).proposed.Map.Groups[0].Leaving = nil
+	raised := ask(t, g, &pb.RaiseVersion{Version: uint32(topology.HighestVersion), MapVersion: version})
+	if got := raised.Map.Groups[0].Leaving; !slices.Equal(got, []uint64{3}) {
+		t.Errorf("the leaving nodes are %v", got)
+	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -55,7 +54,7 @@ func (d *draft) addNode(n *apiv1.Node) (*apiv1.AuditEvent, error) {
 	}
 	d.Map.Nodes = append(d.Map.Nodes, &apiv1.Node{
 		Id: lastID + 1, Name: n.Name, Url: n.Url, PeerAddress: n.PeerAddress, Zone: n.Zone,
-		TakesShare: d.clusterVersion() >= topology.SixthVersion,
+		TakesShare: true,
 	})
 	return &apiv1.AuditEvent{Action: "add-node", Target: n.Name, Detail: n.Url}, nil
 }
@@ -173,7 +172,7 @@ func (d *draft) swap(groups []*apiv1.Group, from, to *apiv1.Node) error {
 			g.FormerMembers = append(g.FormerMembers, from.Id)
 		}
 		g.Standbys = slices.DeleteFunc(g.Standbys, func(s *apiv1.Standby) bool { return s.Node == to.Id })
-		if d.clusterVersion() >= topology.SeventhVersion && namesItsLog(g) {
+		if namesItsLog(g) {
 			g.Leaving = append(slices.DeleteFunc(g.Leaving, isNode(to)), from.Id)
 		}
 	}

@@ -2,7 +2,6 @@ package control
 
 import (
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -10,9 +9,9 @@ import (
 // that a shard with an older map still creates.
 func (d *draft) removeService(name string) (*apiv1.AuditEvent, error) {
 	service := d.service(name)
-	switch err := d.clusterVersion().Require(topology.SixthVersion, "removing a service"); {
-	case err != nil || d.wasRemoved(name):
-		return nil, err
+	switch {
+	case d.wasRemoved(name):
+		return nil, nil //nolint:nilnil // The change has been made.
 	case service == nil:
 		return nil, reason.NotFound.Errorf("no service is named %.60q; `rootfence status` shows them", name)
 	case FindObservation(d.ControlState, name).GetPhase() != ObserveOff:

@@ -30,9 +30,6 @@ var repairActions = map[pb.RepairMove_Kind]string{
 }
 
 func (d *draft) setRepair(wanted *apiv1.RepairSettings) (*apiv1.AuditEvent, error) {
-	if err := d.clusterVersion().Require(topology.SixthVersion, "automatic repair"); err != nil {
-		return nil, err
-	}
 	after := cmp.Or(time.Duration(wanted.GetAfterMs())*time.Millisecond, topology.DefaultRepairAfter)
 	if after < MinRepairAfter || after > MaxRepairAfter {
 		return nil, reason.Invalid.Errorf("repair cannot wait for %v; give a time from %v to %v",

@@ -9,7 +9,6 @@ import (
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -102,7 +101,7 @@ func (r *role) watch(request *pb.WatchControl, reply replica.Answer[*pb.ControlS
 func (r *role) change(change *pb.ChangeControl, reply replica.Answer[*pb.ControlState]) {
 	if !r.leader.Suspect() {
 		r.revokeKeptKeys()
-	} else if change.GetRevokeKey() != nil && r.leader.Version() >= topology.SeventhVersion {
+	} else if change.GetRevokeKey() != nil {
 		r.keepKeyRevoke(change, reply)
 		return
 	}

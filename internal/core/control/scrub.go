@@ -4,7 +4,6 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -27,7 +26,7 @@ func (m *machine) applyScrub(next *pb.Scrub) (saved bool) {
 }
 
 func (r *role) saveScrub(next *pb.Scrub, reply replica.Answer[*pb.Empty]) {
-	if r.leader.Version() < topology.SixthVersion || r.leader.Suspect() {
+	if r.leader.Suspect() {
 		reply(nil, reason.Unavailable.Errorf("the control group cannot note a scrub yet; try again"))
 		return
 	}

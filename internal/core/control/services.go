@@ -115,8 +115,6 @@ func (d *draft) declare(request *apiv1.DeclareRequest) (*apiv1.AuditEvent, error
 	return &apiv1.AuditEvent{Action: "declare", Target: service.Name, Detail: detail}, nil
 }
 
-func (d *draft) clusterVersion() topology.Version { return topology.Version(d.Map.ClusterVersion) }
-
 func (d *draft) distinctNodes(names []string) ([]uint64, error) {
 	if len(names) < d.replicas() {
 		return nil, reason.Invalid.Errorf("a service needs at least %d nodes, one for each replica, "+

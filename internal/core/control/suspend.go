@@ -22,8 +22,6 @@ import (
 // model/wide.pml checks this.
 
 const (
-	// rememberedChanges bounds the digests in the state, where versions before 7 keep them.
-	rememberedChanges = 1024
 	// maxSuspensions never refuses a suspension of all services.
 	maxSuspensions = 2048
 )
@@ -54,13 +52,12 @@ func decideSuspensions(
 	d := &draft{ControlState: proto.CloneOf(state), actor: change.Actor, timeMs: now.UnixMilli()}
 	d.Suspensions = cmp.Or(d.Suspensions, &pb.ServiceSuspensionsRecord{})
 	entry := &pb.ControlEntry{State: d.ControlState}
-	err := d.clusterVersion().Require(topology.SixthVersion, "suspending a service")
+	var err error
 	switch {
-	case err != nil:
 	case change.GetSuspend() != nil:
 		entry.Event, err = d.suspend(change.GetSuspend())
 	case change.GetConfirmAllLost() != "":
-		entry.Event, err = d.confirmAllLost(change.GetConfirmAllLost())
+		entry.Event = d.confirmAllLost(change.GetConfirmAllLost())
 	default:
 		entry.Event, err = d.resume(change.GetResume())
 	}
@@ -71,14 +68,10 @@ func decideSuspensions(
 		entry.Event.Actor, entry.Event.TimeMs = d.actor, d.timeMs
 	}
 	record := d.Suspensions
-	if d.clusterVersion() >= topology.SeventhVersion {
-		entry.EventId = requestEventID(digest)
-	} else {
-		record.Done = append(record.Done[max(len(record.Done)+1-rememberedChanges, 0):], digest)
-	}
+	entry.EventId = requestEventID(digest)
 	next := topology.Suspended(d.nextStep(), record.Standing)
 	isSame := record.SameSinceStep != 0 && isSameScope(next, d.Map.Suspended)
-	if !isSame && d.clusterVersion() >= topology.SeventhVersion {
+	if !isSame {
 		record.SameSinceStep = next.Step
 	}
 	d.Map.Suspended = next
@@ -99,10 +92,7 @@ func (d *draft) suspend(r *apiv1.SuspendServicesRequest) (*apiv1.AuditEvent, err
 		return nil, err
 	}
 	record := d.Suspensions
-	var number uint64
-	if d.clusterVersion() >= topology.SeventhVersion {
-		number = d.nextStep()
-	}
+	number := d.nextStep()
 	add := func(service string) {
 		record.Standing = append(record.Standing, &apiv1.ServiceSuspension{
 			Service: service, All: r.All, SuspendedBy: d.actor, Reason: r.Reason, Number: number,
@@ -140,13 +130,12 @@ func (d *draft) resume(r *apiv1.ResumeServicesRequest) (*apiv1.AuditEvent, error
 }
 
 // confirmAllLost keeps a person's word for the services that are yet to be added. The others' partitions have it.
-func (d *draft) confirmAllLost(note string) (*apiv1.AuditEvent, error) {
-	err := d.clusterVersion().Require(topology.SeventhVersion, "confirming the lost calls of later services")
-	if err != nil || d.Suspensions.AllLostEnded {
-		return nil, err
+func (d *draft) confirmAllLost(note string) *apiv1.AuditEvent {
+	if d.Suspensions.AllLostEnded {
+		return nil
 	}
 	d.Suspensions.AllLostEnded = true
-	return &apiv1.AuditEvent{Action: "confirm-ended", Target: topology.AllServices, Detail: note}, nil
+	return &apiv1.AuditEvent{Action: "confirm-ended", Target: topology.AllServices, Detail: note}
 }
 
 func (d *draft) endSuspensions(scope topology.Scope, owner string) (ended []*apiv1.ServiceSuspension, _ error) {

@@ -15,9 +15,6 @@ import (
 // partitionsBeside returns a new service's partitions: one for each that its neighbor began with, in the same log.
 // A partition with a log of its own can take no tenant, so its members found a shared log beside it.
 func (d *draft) partitionsBeside(add *apiv1.AddServiceRequest) ([]*apiv1.Group, error) {
-	if err := d.clusterVersion().Require(topology.SixthVersion, "adding a service to shared nodes"); err != nil {
-		return nil, err
-	}
 	if len(add.Nodes) > 0 || add.Partitions != 0 {
 		return nil, reason.Invalid.Errorf("a service has the nodes and the number of partitions of the one that it " +
 			"is beside; leave both out")

@@ -17,7 +17,6 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/revocation"
 	"github.com/rootfence/rootfence/internal/wire/selector"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -116,15 +115,14 @@ func (d *draft) checkTrustedRoles(roles []string) error {
 	return limits.Count("roles", len(roles), limits.TrustItems)
 }
 
-func (d *draft) trustAt(name string) (int, error) {
-	return slices.IndexFunc(d.Trusts, func(t *apiv1.Trust) bool { return t.Name == name }),
-		d.clusterVersion().Require(topology.SixthVersion, "a trust")
+func (d *draft) trustAt(name string) int {
+	return slices.IndexFunc(d.Trusts, func(t *apiv1.Trust) bool { return t.Name == name })
 }
 
 // setTrust keeps a trust's place, since the order decides what an identity is called.
 func (d *draft) setTrust(t *apiv1.Trust) (*apiv1.AuditEvent, error) {
-	at, err := d.trustAt(t.GetName())
-	if err := cmp.Or(err, checkTrust(t), d.checkTrustedRoles(t.GetRoles())); err != nil {
+	at := d.trustAt(t.GetName())
+	if err := cmp.Or(checkTrust(t), d.checkTrustedRoles(t.GetRoles())); err != nil {
 		return nil, err
 	}
 	switch {
@@ -157,9 +155,9 @@ func Trusted(t *apiv1.Trust) string {
 }
 
 func (d *draft) removeTrust(name string) (*apiv1.AuditEvent, error) {
-	at, err := d.trustAt(name)
-	if err != nil || at < 0 {
-		return nil, err
+	at := d.trustAt(name)
+	if at < 0 {
+		return nil, nil //nolint:nilnil // The change has been made.
 	}
 	d.Trusts = slices.Delete(d.Trusts, at, at+1)
 	return &apiv1.AuditEvent{Action: "remove-trust", Target: name}, nil

@@ -9,7 +9,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-func TestATrustMustBeNarrowAndNeedsVersionSix(t *testing.T) {
+func TestATrustMustBeNarrow(t *testing.T) {
 	set := func(state *pb.ControlState, edit func(*apiv1.Trust)) (*pb.ControlState, error) {
 		trust := &apiv1.Trust{
 			Name: "k8s", Issuer: "https://a.example", Audience: "a", Subjects: []string{"s:*"},
@@ -19,9 +19,6 @@ func TestATrustMustBeNarrowAndNeedsVersionSix(t *testing.T) {
 		change := &pb.ChangeControl_SetTrust{SetTrust: &apiv1.SetTrustRequest{Trust: trust}}
 		next, _, err := Decide(state, by(operatorKey, &pb.ChangeControl{Change: change}), time.Time{})
 		return next, err
-	}
-	if _, err := set(withProxy(t, topology.FifthVersion), func(*apiv1.Trust) {}); err == nil {
-		t.Error("version 5 took a trust")
 	}
 	state, err := set(withProxy(t, topology.SixthVersion), func(*apiv1.Trust) {})
 	if err != nil {

@@ -12,7 +12,6 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -54,20 +53,14 @@ func OnlyAsks(r *apiv1.NoteSecretsRequest) bool {
 func NoteSecrets(
 	state *pb.ControlState, note *pb.NoteSecrets,
 ) (*apiv1.NoteSecretsResponse, *pb.UpstreamSecrets, error) {
-	version := (&draft{ControlState: state}).clusterVersion()
-	if version < topology.SixthVersion {
-		return &apiv1.NoteSecretsResponse{}, nil, nil
-	}
 	record, r := findUpstreamSecrets(state, note.Service), note.Request
 	salt := record.GetSalt()
 	if len(salt) == 0 {
 		salt = new(sha256.Sum256(fmt.Appendf(nil, "upstream secrets %s %s", state.Map.ClusterId, note.Service)))[:]
 	}
 	answer := &apiv1.NoteSecretsResponse{Salt: salt}
-	if version >= topology.SeventhVersion {
-		answer.ClusterVersion, answer.HasAccessTokens = uint32(version), len(record.GetAccessTokens()) > 0
-		answer.SiblingsHaveTokens = siblingsHaveTokens(state, note.Service)
-	}
+	answer.ClusterVersion, answer.HasAccessTokens = servedVersion(state), len(record.GetAccessTokens()) > 0
+	answer.SiblingsHaveTokens = siblingsHaveTokens(state, note.Service)
 	if !bytes.Equal(r.GetSalt(), salt) {
 		return answer, nil, nil
 	}
@@ -84,16 +77,14 @@ func NoteSecrets(
 	}
 	// A caller that lacks one will send nothing, so its own secret must not stop those that serve.
 	var changed *pb.UpstreamSecrets
-	next := withSecrets(record, r, version)
-	answer.Full = version >= topology.SeventhVersion && len(next) > max(limits.UpstreamSecrets, len(recorded))
+	next := withSecrets(record, r)
+	answer.Full = len(next) > max(limits.UpstreamSecrets, len(recorded))
 	if answer.Missing == 0 && !answer.Full && !slices.EqualFunc(next, recorded, bytes.Equal) {
 		changed = &pb.UpstreamSecrets{
 			Service: note.Service, Fingerprints: next, FormersEnded: record.GetFormersEnded(), Salt: salt,
 			AccessTokens: record.GetAccessTokens(),
 		}
-		if version >= topology.SeventhVersion {
-			changed.Doubtful = doubtfulOf(next, record, r)
-		}
+		changed.Doubtful = doubtfulOf(next, record, r)
 		recorded = next
 	}
 	answer.Recorded = slices.DeleteFunc(offered, func(f []byte) bool { return !hasFingerprint(recorded, f) })
@@ -111,7 +102,7 @@ func doubtfulOf(next [][]byte, record *pb.UpstreamSecrets, r *apiv1.NoteSecretsR
 }
 
 // withSecrets returns a record's fingerprints with those of a request.
-func withSecrets(record *pb.UpstreamSecrets, r *apiv1.NoteSecretsRequest, version topology.Version) (next [][]byte) {
+func withSecrets(record *pb.UpstreamSecrets, r *apiv1.NoteSecretsRequest) (next [][]byte) {
 	recorded := record.GetFingerprints()
 	candidates := recorded
 	added := slices.DeleteFunc(slices.Clone(r.InUse), func(f []byte) bool { return hasFingerprint(recorded, f) })
@@ -119,7 +110,7 @@ func withSecrets(record *pb.UpstreamSecrets, r *apiv1.NoteSecretsRequest, versio
 		candidates = slices.Concat(r.InUse, recorded)
 	}
 	room := max(maxUpstreamSecrets, len(r.InUse), len(recorded))
-	if version >= topology.SeventhVersion && !r.Temporary {
+	if !r.Temporary {
 		room = max(room, len(recorded)+len(added))
 	}
 	if !record.GetFormersEnded() {
@@ -184,9 +175,6 @@ func (d *draft) setUpstreamSecrets(record *pb.UpstreamSecrets) {
 // endSecrets empties a service's record of secrets. Its proxies and gateways then record again those that they send.
 // An OAuth token may still be valid, so its trace stays for other services until it expires.
 func (d *draft) endSecrets(name string) (*apiv1.AuditEvent, error) {
-	if err := d.clusterVersion().Require(topology.SixthVersion, "ending a service's former secrets"); err != nil {
-		return nil, err
-	}
 	if !d.service(name).GetExternal() {
 		return nil, reason.NotFound.Errorf("no external service is named %.60q; `rootfence status` lists them", name)
 	}
@@ -196,9 +184,7 @@ func (d *draft) endSecrets(name string) (*apiv1.AuditEvent, error) {
 		return nil, nil //nolint:nilnil // The change has been made.
 	}
 	next := &pb.UpstreamSecrets{Service: name, FormersEnded: true, Salt: record.GetSalt()}
-	if d.clusterVersion() >= topology.SeventhVersion {
-		next.AccessTokens = released(record.GetAccessTokens())
-	}
+	next.AccessTokens = released(record.GetAccessTokens())
 	d.setUpstreamSecrets(next)
 	return &apiv1.AuditEvent{Action: "end-secrets", Target: name, Detail: fmt.Sprintf("%d were recorded", count)}, nil
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
-	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
 )
 
@@ -51,7 +50,7 @@ func TestTheRecordOfAnUpstreamsSecrets(t *testing.T) {
 		{inUse: "c", former: "a", public: "b", told: "cab", record: "cba"},
 		{inUse: "a", former: "bc", told: "abc", record: "cba"},
 		{inUse: "a", former: "bc" + many, told: "abc" + many[:21], record: "cba" + many[:21]},
-		{inUse: "ad", former: "bc" + many, told: "adbc" + many[:20], record: "adcb" + many[:20]},
+		{inUse: "ad", former: "bc" + many, told: "adbc" + many[:21], record: "adcb" + many[:21]},
 		{ends: true, inUse: "d", former: "abc", told: "d", record: "d"},
 		{inUse: "e", missing: 1, record: "d"},
 	} {
@@ -70,17 +69,5 @@ func TestTheRecordOfAnUpstreamsSecrets(t *testing.T) {
 		if got.Missing != step.missing || lettersOf(got.Recorded) != step.told || record != step.record {
 			t.Fatalf("step %d lacks %d, is told %s, and leaves %s", i, got.Missing, lettersOf(got.Recorded), record)
 		}
-	}
-}
-
-func TestNoSecretIsRecordedBeforeVersion6(t *testing.T) {
-	state := withProxy(t, topology.FifthVersion)
-	answer, changed, err := NoteSecrets(state, &pb.NoteSecrets{Service: "crm"})
-	if len(answer.GetSalt()) > 0 || changed != nil || err != nil {
-		t.Errorf("a note got %v, %v and %v", answer, changed, err)
-	}
-	_, _, err = Decide(state, by(operatorKey, &pb.ChangeControl{Change: endSecrets}), time.Time{})
-	if reason.Of(err) != reason.Invalid {
-		t.Errorf("an end got %v", err)
 	}
 }

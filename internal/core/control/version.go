@@ -33,6 +33,10 @@ func (r *role) raiseVersion(raise *pb.RaiseVersion, reply replica.Answer[*pb.Con
 	})
 }
 
+func servedVersion(state *pb.ControlState) uint32 {
+	return max(uint32(topology.LowestVersion), state.Map.ClusterVersion)
+}
+
 func versionEvent(raise *pb.RaiseVersion, now time.Time) *apiv1.AuditEvent {
 	return &apiv1.AuditEvent{TimeMs: now.UnixMilli(), Action: "raise-version", Target: fmt.Sprint(raise.Version)}
 }

@@ -142,7 +142,7 @@ func (a *Archivist) consider(c *copying, root ident.Root, from archive.Queue) {
 	}
 	detail := a.role.Detail(root)
 	amendable := len(revisions.AmendmentRequests(detail)) > 0
-	drop := !held && !hasStops && !amendable && (waited || !a.HasOwnClock() && a.Due(record.Cut.TimeMs))
+	drop := !held && !hasStops && !amendable && waited
 	if !drop && !amendable {
 		c.entry.Deferred = append(c.entry.Deferred, []byte(root))
 	}

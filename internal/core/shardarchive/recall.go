@@ -13,7 +13,6 @@ import (
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/spawns"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // This file is the leader's side of a recall. Rebinds, and spawns under other roots, make an epoch larger than any
@@ -173,7 +172,7 @@ func (a *Archivist) rootsNeededBy(request proto.Message) (roots []ident.Root) {
 // withUnknownRevoker returns the restored epochs whose tombstones, being from before version 7, do not say whether a
 // key had revoked them. It returns none if the revoke has other work to do, which must not wait for the archive.
 func (a *Archivist) withUnknownRevoker(keys [][]byte) (roots []ident.Root) {
-	if len(keys) > recallsPerRevoke || a.leader.Version() < topology.SeventhVersion {
+	if len(keys) > recallsPerRevoke {
 		return nil
 	}
 	for _, key := range keys {

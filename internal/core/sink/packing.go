@@ -19,7 +19,7 @@ import (
 type purpose uint8
 
 const (
-	// unindexed is for a full sweep's copy, and for an ended root before version 6.
+	// unindexed is for a full sweep's copy.
 	unindexed purpose = iota
 	// lastRows is for an ended root. Its index also has the fingerprints that earlier moves left in the ledger.
 	lastRows

@@ -10,7 +10,6 @@ import (
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -75,10 +74,6 @@ func (m *machine) applyConfirmEnded(entry replica.Entry) {
 
 // takeConfirmEnded refuses only with a quorum, since a deposed leader may have missed an abandonment.
 func (r *role) takeConfirmEnded(request *pb.ConfirmEnded, reply replica.Answer[*pb.Empty]) {
-	if r.leader.Version() < topology.SixthVersion {
-		reply(nil, reason.Unavailable.Errorf("partition %s is not at version 6 yet; try again", r.names.Group.Name))
-		return
-	}
 	for _, id := range request.AttemptIds {
 		if _, abandoned := r.strays.ended[id]; !abandoned {
 			r.leader.Read(func() { reply(nil, ErrNotAbandoned(id)) })

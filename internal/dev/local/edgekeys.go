@@ -6,7 +6,6 @@ import (
 
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/server/config"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -24,9 +23,6 @@ func (c *Cluster) createEdgeKeys(ctx context.Context, plan *config.Plan) error {
 			return false, err
 		}
 		defer operator.Close()
-		if topology.Version(operator.Map().ClusterVersion) < topology.SixthVersion {
-			return true, nil
-		}
 		for _, e := range plan.Edges {
 			_, err := operator.Cluster(client.Options{Timeout: probeTimeout}).CreateKey(ctx, plan.EdgeKey(e))
 			// Either key may have been revoked since the last start. The edge reports it if it has none.

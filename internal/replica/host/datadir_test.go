@@ -78,7 +78,9 @@ func TestOlderDataIsRefusedUntilItIsAdopted(t *testing.T) {
 		"an old backup":      {[]string{"cluster-*", "serves-*", "last-batch"}, topology.FifthVersion, host.Unnamed},
 		"of 0.5.0, in doubt": {[]string{"cluster-*", "serves-*"}, topology.FourthVersion, host.Unclaimed},
 		"of 0.5.0, held":     {[]string{"serves-*"}, topology.FourthVersion, host.HeldBack},
-		"of 0.5.0, risen":    {[]string{"serves-*"}, topology.FifthVersion, host.Usable},
+		"of 0.5.0, risen":    {[]string{"serves-*"}, topology.FifthVersion, host.HeldBack},
+		"of 0.6.0":           {[]string{"serves-*"}, topology.SixthVersion, host.HeldBack},
+		"of 0.7.0":           {[]string{"serves-*"}, topology.SeventhVersion, host.Usable},
 		"with a lost map":    {nil, topology.ThirdVersion, host.Usable},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // CreateKey implements apiv1.ClusterServer.
@@ -34,8 +33,7 @@ func (s *Server) RevokeKey(ctx context.Context, request *apiv1.RevokeKeyRequest)
 	err := s.require(ctx, access.Operator)
 	// While keys are in doubt, the control group judges the caller, and keeps the revoke.
 	inDoubt, _ := s.config.Cache.AuthorizeInDoubt(rpc.Key(ctx), access.Operator)
-	keeps := inDoubt != "" && s.config.Cache.Map().ClusterVersion() >= topology.SeventhVersion
-	if err != nil && !keeps && !control.RevokedItself(s.config.Cache.State(), rpc.Key(ctx), request.Name) {
+	if err != nil && inDoubt == "" && !control.RevokedItself(s.config.Cache.State(), rpc.Key(ctx), request.Name) {
 		return nil, err
 	}
 	return s.changeKey(ctx, request.Name, change)

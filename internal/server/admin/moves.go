@@ -29,7 +29,7 @@ func (s *Server) move(
 	var before *topology.Map
 	check := func(c *cluster) error {
 		err := c.checkMove(from, to, false, func(g *apiv1.GroupHealth) bool { return moves(c, g) })
-		if err != nil || c.m.ClusterVersion() < topology.SeventhVersion {
+		if err != nil {
 			return err
 		}
 		var logs []topology.GroupID
@@ -94,7 +94,7 @@ func (c *cluster) isSettled(g *apiv1.GroupHealth) bool {
 // isLeaving reports that the map has moved the group off the node, and that the group may still need its copy.
 func (c *cluster) isLeaving(g *apiv1.GroupHealth, node string) bool {
 	log := c.m.Group(c.m.LogOf(topology.GroupID(g.Id)))
-	if c.m.ClusterVersion() < topology.SeventhVersion {
+	if c.m.RecordedVersion() < topology.SeventhVersion {
 		// Such a map does not say. Only a leader knows, since any other replica may be on an old disk.
 		return g.Leader == "" && slices.Contains(names(c.m, log.Former), node)
 	}

@@ -15,10 +15,6 @@ import (
 
 // SetRepair implements apiv1.ClusterServer.
 func (s *Server) SetRepair(ctx context.Context, request *apiv1.SetRepairRequest) (*apiv1.MapChange, error) {
-	m, leased := s.config.Cache.Leased()
-	if err := m.ClusterVersion().RequireIfLeased(leased, topology.SixthVersion, "automatic repair"); err != nil {
-		return nil, err
-	}
 	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_SetRepair{SetRepair: request}}, nil)
 }
 

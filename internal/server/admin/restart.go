@@ -52,7 +52,7 @@ func (c *cluster) rejoinObstacles(g *apiv1.GroupHealth, node string) (obstacles 
 	for _, member := range others {
 		obstacles = append(obstacles, c.memberProblems(g, member)...)
 	}
-	if 2*(len(others)-len(obstacles)) > len(g.Members) && leaderOf(g).GetVersion() >= uint32(topology.SixthVersion) {
+	if 2*(len(others)-len(obstacles)) > len(g.Members) && g.Leader != "" {
 		return nil
 	}
 	return obstacles

@@ -20,13 +20,9 @@ type ScrubRecord struct{ config *Config }
 // ScrubRecord returns the node's way to that record.
 func (s *Server) ScrubRecord() ScrubRecord { return ScrubRecord{&s.config} }
 
-func (r ScrubRecord) exists() bool {
-	return r.config.Cache.Map().ClusterVersion() >= topology.SixthVersion
-}
-
-// Leads reports that this node leads the control group, at a version that has the record.
+// Leads reports that this node leads the control group.
 func (r ScrubRecord) Leads() bool {
-	return r.exists() && r.config.Host.LeaderOf(topology.Control) == r.config.Self
+	return r.config.Host.LeaderOf(topology.Control) == r.config.Self
 }
 
 // Load reads the record.
@@ -41,11 +37,8 @@ func (r ScrubRecord) Save(ctx context.Context, next *pb.Scrub) error {
 	return err
 }
 
-// Health returns nil if the cluster keeps no record, or the control group does not answer.
+// Health returns nil if the control group does not answer.
 func (r ScrubRecord) Health(ctx context.Context) *apiv1.ScrubHealth {
-	if !r.exists() {
-		return nil
-	}
 	scrub, err := r.Load(ctx)
 	if err != nil {
 		return nil
@@ -59,7 +52,7 @@ func (r ScrubRecord) Health(ctx context.Context) *apiv1.ScrubHealth {
 
 func (r ScrubRecord) problems(health *apiv1.ScrubHealth) []string {
 	switch {
-	case health == nil && r.exists():
+	case health == nil:
 		return []string{"the control group has not said whether the archive is damaged"}
 	case len(health.GetFindings()) == 0:
 		return nil

@@ -23,11 +23,6 @@ type Secrets struct {
 
 // RegisterKeys implements apiv1.ClusterServer.
 func (s *Server) RegisterKeys(ctx context.Context, request *apiv1.RegisterKeysRequest) (*apiv1.MapChange, error) {
-	// A leader of the release before could store a change that it does not know.
-	m, leased := s.config.Cache.Leased()
-	if err := m.ClusterVersion().RequireIfLeased(leased, topology.SixthVersion, "registering keys"); err != nil {
-		return nil, err
-	}
 	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_RegisterKeys{RegisterKeys: request}}, nil)
 }
 

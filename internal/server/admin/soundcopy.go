@@ -76,7 +76,7 @@ func (s *Server) checkStore(ctx context.Context, log topology.GroupID) <-chan st
 }
 
 // HasSoundCopy reports that another member could send the log's store. A large store is still being read at the first
-// call. Release 0.6.0 cannot say, and is trusted.
+// call.
 func (s *Server) HasSoundCopy(ctx context.Context, log topology.GroupID) bool {
 	m := s.config.Cache.Map()
 	if m.Group(log) == nil {
@@ -84,7 +84,6 @@ func (s *Server) HasSoundCopy(ctx context.Context, log topology.GroupID) bool {
 	}
 	c := s.inspectFor(ctx, m, &pb.Examination{CheckStore: uint32(log)})
 	return slices.ContainsFunc(c.groupByID(log).Replicas, func(r *apiv1.ReplicaStatus) bool {
-		cannotSay := topology.Version(c.nodes[r.Node].GetHighestVersion()) < topology.SeventhVersion
-		return r.Node != m.NodeName(s.config.Self) && r.Ready && (r.StoreIsSound || cannotSay)
+		return r.Node != m.NodeName(s.config.Self) && r.Ready && r.StoreIsSound
 	})
 }

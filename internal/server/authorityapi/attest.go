@@ -26,7 +26,7 @@ func (a *Server) AttestExit(ctx context.Context, r *apiv1.AttestExitRequest) (*a
 		return nil, err
 	}
 	partitions, err := sinkapi.ExternalPartitions(a.config.Caller.Map(), "")
-	if err := cmp.Or(err, a.requireSixthVersion("attesting an exit"), checkAttestation(r)); err != nil {
+	if err := cmp.Or(err, checkAttestation(r)); err != nil {
 		return nil, err
 	}
 	out := &apiv1.AttestExitResponse{}

@@ -48,7 +48,7 @@ func (a *Server) blockAndMatch(ctx context.Context, r *apiv1.RevokeRequest, acto
 	roots, whole, err := a.pinned(ctx, claim)
 	if err == nil && !whole {
 		block := &pb.BlockRecord{
-			Labels: a.labelsToBlock(r.Labels), Stands: true, Actor: actor, Reason: revocation.Reason(r.Reason),
+			Labels: blocks.HideSecrets(r.Labels), Stands: true, Actor: actor, Reason: revocation.Reason(r.Reason),
 		}
 		if err := a.setBlock(ctx, &pb.SetBlock{Block: block, RequestId: r.RequestId}); err != nil {
 			return nil, err
@@ -64,14 +64,6 @@ func (a *Server) blockAndMatch(ctx context.Context, r *apiv1.RevokeRequest, acto
 		err = afterBlock(err)
 	}
 	return roots, err
-}
-
-// labelsToBlock hides any secret in a block's labels, once every shard can match a root against such a block.
-func (a *Server) labelsToBlock(given map[string]string) map[string]string {
-	if !a.ordersRequests() {
-		return given
-	}
-	return blocks.HideSecrets(given)
 }
 
 // setBlock has the labels' owner take the request, and then hands the owner's state to every shard.
@@ -105,8 +97,7 @@ func afterBlock(err error) error {
 // Unblock implements apiv1.AuthorityServer.
 func (a *Server) Unblock(ctx context.Context, r *apiv1.UnblockRequest) (*apiv1.UnblockResponse, error) {
 	actor, err := a.authorize(ctx, access.Revoker)
-	err = cmp.Or(err, checkLabels(r.Labels), limits.OptionalText("requestId", r.RequestId, limits.RequestID),
-		a.checkCondition("a block's revision", r.Revision))
+	err = cmp.Or(err, checkLabels(r.Labels), limits.OptionalText("requestId", r.RequestId, limits.RequestID))
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +124,7 @@ func (a *Server) lift(ctx context.Context, r *apiv1.UnblockRequest, actor string
 			return afterBlock(a.setBlock(ctx, &pb.SetBlock{Block: lifted, RequestId: id, Revision: r.Revision}))
 		}
 		err := liftAs(r.Labels)
-		if hidden := a.labelsToBlock(r.Labels); reason.Of(err) == reason.NotFound && !maps.Equal(hidden, r.Labels) {
+		if hidden := blocks.HideSecrets(r.Labels); reason.Of(err) == reason.NotFound && !maps.Equal(hidden, r.Labels) {
 			return liftAs(hidden)
 		}
 		return err
@@ -223,11 +214,6 @@ func (a *Server) standingBlocks(ctx context.Context, labels map[string]string) (
 		return nil, err
 	}
 	merged := blocks.Merge(lists)
-	if !a.ordersRequests() {
-		for _, b := range merged {
-			b.Revision = 0 // Unblock could not check it yet.
-		}
-	}
 	hidden := blocks.HideSecrets(labels)
 	return slices.DeleteFunc(merged, func(b *apiv1.Block) bool {
 		return len(labels) > 0 && !selector.Matches(labels, b.Labels) && !selector.Matches(hidden, b.Labels)

@@ -25,7 +25,7 @@ func (a *Server) ConfirmEnded(ctx context.Context, r *apiv1.ConfirmEndedRequest)
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(checkConfirmEnded(r), a.requireSixthVersion("confirming the end of a call")); err != nil {
+	if err := checkConfirmEnded(r); err != nil {
 		return nil, err
 	}
 	m, calls := a.config.Caller.Map(), endedCalls{}
@@ -49,7 +49,7 @@ func (a *Server) ConfirmEnded(ctx context.Context, r *apiv1.ConfirmEndedRequest)
 	if err := send(true); err != nil {
 		return nil, err
 	}
-	if err = send(false); err == nil && r.AllLost && m.ClusterVersion() >= topology.SeventhVersion {
+	if err = send(false); err == nil && r.AllLost {
 		word := &pb.ChangeServiceSuspensions_ConfirmAllLost{ConfirmAllLost: note}
 		_, err = relay.Ask(ctx, a.config.Caller, &pb.ChangeServiceSuspensions{Actor: actor, Change: word},
 			&relay.Call{To: a.controlGroup(), Writes: true, Allowed: a.stillHas(ctx, access.Revoker)})

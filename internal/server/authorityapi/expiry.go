@@ -21,7 +21,7 @@ import (
 func (a *Server) Renew(ctx context.Context, r *apiv1.RenewRequest) (*apiv1.RenewResponse, error) {
 	actor, err := a.authorize(ctx, access.Issuer)
 	if err != nil {
-		return a.renewInDoubt(ctx, r, err)
+		return nil, err
 	}
 	if err := cmp.Or(checkRoot(r.Root), limits.OptionalText("sender", r.Sender, limits.RequestID)); err != nil {
 		return nil, err
@@ -31,10 +31,7 @@ func (a *Server) Renew(ctx context.Context, r *apiv1.RenewRequest) (*apiv1.Renew
 	}
 	request := &pb.RenewRoot{
 		Root: &apiv1.RootEpoch{Root: r.Root, Epoch: r.Epoch}, TtlMs: r.TtlMs,
-		Actor: actor, Rights: a.config.Access.Rights(rpc.Key(ctx)),
-	}
-	if a.ordersRequests() {
-		request.Sender, request.Sequence = r.Sender, r.Sequence
+		Actor: actor, Rights: a.config.Access.Rights(rpc.Key(ctx)), Sender: r.Sender, Sequence: r.Sequence,
 	}
 	// A renewal that waited behind a flood of spawns could come too late.
 	call := &relay.Call{To: a.shardOf(r.Root), Writes: true, Urgent: true, Allowed: a.stillHas(ctx, access.Issuer)}

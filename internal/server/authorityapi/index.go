@@ -73,27 +73,18 @@ func (a *Server) takeList(
 	if index.WholeStops, err = a.wholeStopsAmong(ctx, states); err != nil {
 		return nil, err
 	}
-	if err := a.checkWholeBundles(); err == nil {
-		index.Selection = a.recognize(ctx, index.RequestedBy, roots, states[0])
-	} else if reason.Of(err).Temporary() {
-		return nil, err
-	}
+	index.Selection = a.recognize(ctx, index.RequestedBy, roots, states[0])
 	return roots, nil
 }
-
-// checkWholeBundles returns nil if the cluster's version lets an index say what it is the whole of.
-func (a *Server) checkWholeBundles() error { return a.requireSixthVersion("a whole bundle") }
 
 // takeWhole returns the final epochs of an incident or a period, and puts the others into the index as pending.
 func (a *Server) takeWhole(
 	ctx context.Context, r *apiv1.SignIndexRequest, index *certificate.Index,
 ) (final []ident.Root, err error) {
 	var whole wholeList
-	switch err = a.checkWholeBundles(); {
-	case err != nil:
-	case r.IncidentId != "":
+	if r.IncidentId != "" {
 		whole, err = a.listIncident(ctx, r.IncidentId)
-	default:
+	} else {
 		whole, err = a.listPeriod(ctx, r.SinceMs, r.UntilMs)
 	}
 	if err != nil {

@@ -35,7 +35,7 @@ func doubtOf(ctx context.Context) *doubt {
 
 func (a *Server) staysInOneShard(r *apiv1.RevokeRequest) bool {
 	elsewhere := func(e *apiv1.RootEpoch) bool { return a.shardOf(e.Root).ID != a.shardOf(r.RequestId).ID }
-	return a.ordersRequests() && !r.DryRun && !r.Block && len(r.Roots) > 0 && !slices.ContainsFunc(r.Roots, elsewhere)
+	return !r.DryRun && !r.Block && len(r.Roots) > 0 && !slices.ContainsFunc(r.Roots, elsewhere)
 }
 
 // targetsOrCutInDoubt cuts what a waiting shard has for the newest epochs, and then asks for an answer that is certain.
@@ -69,32 +69,10 @@ func (a *Server) authorizeInDoubt(ctx context.Context, role access.Role) (actor 
 	return a.config.AuthorizeInDoubt(rpc.Key(ctx), role)
 }
 
-// renewInDoubt serves running programs of release 0.5.0, whose shards let roots expire during the wait. It takes no
-// renewal that gives a time, since a short one is a cut.
-func (a *Server) renewInDoubt(ctx context.Context, r *apiv1.RenewRequest, refusal error) (*apiv1.RenewResponse, error) {
-	actor, _ := a.authorizeInDoubt(ctx, access.Issuer)
-	if actor == "" || a.config.Caller.Map().ClusterVersion() >= topology.SixthVersion || r.TtlMs != 0 ||
-		checkRoot(r.Root) != nil {
-		return nil, refusal
-	}
-	request := &pb.RenewRoot{
-		Root:  &apiv1.RootEpoch{Root: r.Root, Epoch: r.Epoch},
-		Actor: actor, Rights: a.config.Access.Rights(rpc.Key(ctx)),
-	}
-	ctx, cancel := context.WithTimeout(ctx, idWait)
-	defer cancel()
-	call := &relay.Call{To: a.shardOf(r.Root), Writes: true, Urgent: true}
-	reply, err := relay.Ask(ctx, a.config.Caller, request, call)
-	if err != nil && !reason.Of(err).Uncertain() {
-		return nil, refusal
-	}
-	return reply, err
-}
-
 // keepRevoke hands a revoke to the control group while keys are in doubt. Otherwise it returns the refusal.
 func (a *Server) keepRevoke(ctx context.Context, r *apiv1.RevokeRequest, refusal error) error {
 	actor, version := a.authorizeInDoubt(ctx, access.Revoker)
-	if actor == "" || !a.ordersRequests() || r.DryRun || r.Block || checkRevoke(r) != nil {
+	if actor == "" || r.DryRun || r.Block || checkRevoke(r) != nil {
 		return refusal
 	}
 	// A shard that waits gives no final refusal, so the search for a misspelt root would only end with its retries.

@@ -57,9 +57,7 @@ func (a *Server) CreateRoot(ctx context.Context, r *apiv1.CreateRootRequest) (*a
 		return nil, err
 	}
 	request := &pb.Authorize{Root: r.Root, Services: services, Labels: r.Labels, Actor: actor, TtlMs: r.TtlMs}
-	if a.ordersRequests() {
-		request.CallersLabels = fixed
-	}
+	request.CallersLabels = fixed
 	return a.grant(ctx, request)
 }
 
@@ -76,11 +74,9 @@ func (a *Server) Reauthorize(ctx context.Context, r *apiv1.ReauthorizeRequest) (
 		return nil, err
 	}
 	request := &pb.Authorize{Root: r.Root, AfterEpoch: r.AfterEpoch, Actor: actor}
-	if a.ordersRequests() {
-		request.CallersLabels, err = a.config.Access.Labels(rpc.Key(ctx))
-		if err := cmp.Or(err, checkLabels(request.CallersLabels)); err != nil {
-			return nil, err
-		}
+	request.CallersLabels, err = a.config.Access.Labels(rpc.Key(ctx))
+	if err := cmp.Or(err, checkLabels(request.CallersLabels)); err != nil {
+		return nil, err
 	}
 	return a.grant(ctx, request)
 }

@@ -27,7 +27,7 @@ func (a *Server) RevokeCarrier(ctx context.Context, r *apiv1.RevokeCarrierReques
 	ctx = a.withStanding(ctx)
 	actor, err := a.authorize(ctx, access.Revoker, access.LimitedRevoker)
 	if err := cmp.Or(err, limits.OptionalText("reason", r.Reason, limits.Reason),
-		checkEpochs(r.OnlyUnder), a.requireSixthVersion("the stop of a carrier")); err != nil {
+		checkEpochs(r.OnlyUnder)); err != nil {
 		return nil, err
 	}
 	carrier, err := ident.ParseCarrier(r.Carrier)
@@ -152,7 +152,7 @@ func (a *Server) FinishCarrier(
 	ctx context.Context, r *apiv1.FinishCarrierRequest,
 ) (*apiv1.FinishCarrierResponse, error) {
 	carrier, err := a.bearerOf(r.Token, token.Authority)
-	if err := cmp.Or(err, a.requireSixthVersion("the finish of a carrier")); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if carrier.Ordinal == 0 {
@@ -169,7 +169,7 @@ func (a *Server) FinishCarrier(
 		})
 	}
 	// SUSPENDED says that nothing was done, so every root is asked before any records the finish.
-	others, err := finishUnder(carrier.Birth, a.config.Caller.Map().ClusterVersion() >= topology.SeventhVersion)
+	others, err := finishUnder(carrier.Birth, true)
 	if err == nil && others.OnlyChecked {
 		for _, refusal := range finishElsewhere(others) {
 			if errors.Is(refusal, reason.Suspended) {

@@ -107,7 +107,6 @@ func (a *Server) ResumeServices(
 ) (*apiv1.ServiceSuspensions, error) {
 	ctx = a.withStanding(ctx)
 	actor, err := a.authorizeForServices(ctx, r, r.RequestId)
-	err = cmp.Or(err, a.checkCondition("a suspension's number", r.Suspension))
 	if err := cmp.Or(err, limits.OptionalText("suspendedBy", r.SuspendedBy, 4*limits.Reason)); err != nil {
 		return nil, err
 	}
@@ -169,10 +168,8 @@ func (a *Server) ListServiceSuspensions(
 	answers := a.followServiceStep(ctx, state, state.Map.Suspended, time.Now())
 	answers.unfenced = <-unfenced
 	list := answers.describeEach(state.Suspensions.GetStanding())
-	if a.ordersRequests() {
-		for _, s := range list.Suspensions {
-			s.Number = max(s.Number, 1) // A resume can then name one from before version 7.
-		}
+	for _, s := range list.Suspensions {
+		s.Number = max(s.Number, 1) // A resume can then name one from before version 7.
 	}
 	if a.authorizeRead(ctx) != nil {
 		for _, s := range list.Suspensions {
@@ -191,8 +188,7 @@ func (a *Server) authorizeForServices(ctx context.Context, scope topology.Scope,
 		return "", reason.Invalid.Errorf("nothing was changed; send either services or all")
 	}
 	return actor, cmp.Or(limits.Text("requestId", requestID, limits.RequestID),
-		limits.Count("services", len(scope.GetServices()), limits.Groups),
-		a.requireSixthVersion("suspending a service"))
+		limits.Count("services", len(scope.GetServices()), limits.Groups))
 }
 
 func (a *Server) controlGroup() *topology.Group { return a.config.Caller.Map().Group(topology.Control) }

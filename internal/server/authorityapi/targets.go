@@ -220,10 +220,7 @@ func (a *Server) pinSet(
 
 // pin returns the epochs that the id means, which are roots if it meant none yet.
 func (a *Server) pin(ctx context.Context, claim pinClaim, roots []ident.Root) ([]ident.Root, error) {
-	request := &pb.Pin{RequestId: claim.requestID, Selector: claim.selector, Roots: keysOf(roots)}
-	if a.ordersRequests() {
-		request.Actor = claim.actor
-	}
+	request := &pb.Pin{RequestId: claim.requestID, Selector: claim.selector, Roots: keysOf(roots), Actor: claim.actor}
 	request.InDoubt = doubtOf(ctx) != nil
 	call := &relay.Call{To: a.shardOf(claim.requestID), Writes: len(roots) > 0, Urgent: true}
 	stored, err := relay.Ask(ctx, a.config.Caller, request, call)

@@ -59,9 +59,7 @@ func (e *Edges) authorize(key string) (string, error) {
 	for service := range access.FindOwnEdges(e.Cache.State().Keys) {
 		roles = append(roles, access.EdgeFor(service))
 	}
-	name, err := e.Cache.Authorize(key, roles...)
-	m, leased := e.Cache.Leased()
-	return name, cmp.Or(m.ClusterVersion().RequireIfLeased(leased, topology.SixthVersion, "a proxy at an edge"), err)
+	return e.Cache.Authorize(key, roles...)
 }
 
 func (e *Edges) whileAlive(ctx context.Context) (context.Context, func()) {

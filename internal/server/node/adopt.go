@@ -20,6 +20,8 @@ type Adoption struct {
 	Needed bool
 	// Proven says that the directory itself names this cluster. Otherwise only the operator can know whose it is.
 	Proven bool
+	// KeptFormerKeys says that the cluster's proxies have stored each upstream key that was replaced.
+	KeptFormerKeys bool
 }
 
 // checkData refuses a directory that is another cluster's or needs adoption, before the node has changed anything.
@@ -49,15 +51,16 @@ func Adopt(c *config.Node, accept func(Adoption) error) error {
 		return err
 	}
 	hasState, m := err == nil, cache.Map()
+	reachedFifth := m.RecordedVersion() >= topology.FifthVersion
 	return host.Adopt(c.DataDir, m, func(standing host.Standing) error {
 		// Release 0.5.0 saved its own cluster's control.state into any directory, before it had judged the log.
 		proven := standing == host.Usable || standing == host.HeldBack || standing == host.Unnamed && hasState
-		if !proven && m.RecordedVersion() >= topology.LowestVersion {
+		if !proven && reachedFifth {
 			// The cluster got there only once each node had named its directory, or it began there.
 			return fmt.Errorf("%s names no cluster, and this node's cluster is at version %d already, so it "+
 				"is an old backup or another cluster's; give the node its own, or a new one, and erase nothing",
 				c.DataDir, m.RecordedVersion())
 		}
-		return accept(Adoption{Needed: standing != host.Usable, Proven: proven})
+		return accept(Adoption{Needed: standing != host.Usable, Proven: proven, KeptFormerKeys: reachedFifth})
 	})
 }

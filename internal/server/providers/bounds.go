@@ -65,7 +65,7 @@ func (b bounds) pageAsOf(
 	ctx context.Context, shard *topology.Group, after []byte, arrived time.Time,
 ) (*pb.SubjectPage, error) {
 	const maxTries, promptAnswer = 3, 250 * time.Millisecond
-	sendsAge := !arrived.IsZero() && b.caller.Map().ClusterVersion() >= topology.SeventhVersion
+	sendsAge := !arrived.IsZero()
 	for tries := 1; ; tries++ {
 		request, sent := &pb.SelectSubject{After: after}, time.Now()
 		if sendsAge {

@@ -17,7 +17,6 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // Anyone can send what a node cannot check, so it fixes the bounds of only so many.
@@ -65,8 +64,7 @@ func (r *Receiver) leaveUnchecked(ctx context.Context, p *apiv1.Provider, d deli
 		return
 	}
 	owed, text := debt{Key: d.key(p)}, strings.TrimSpace(d.token)
-	version := max(r.config.Caller.Map().ClusterVersion(), r.config.Cache.Map().ClusterVersion())
-	if !d.bearer && version >= topology.SixthVersion {
+	if !d.bearer {
 		token := sha256.Sum256(tokenName(p, id))
 		owed.Unchecked = &pb.UncheckedEvent{Token: token[:], Text: []byte(text)}
 	}

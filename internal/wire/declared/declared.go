@@ -70,11 +70,6 @@ func NoEffects(d *apiv1.Declarations, call string) string {
 // IsNoEffects reports whether NoEffects made the name.
 func IsNoEffects(name string) bool { return strings.HasPrefix(name, noEffectsPrefix) }
 
-// NeedsFourthVersion reports a declaration that an earlier node would ignore.
-func NeedsFourthVersion(d *apiv1.Declarations) bool {
-	return len(d.GetNotProcessedStatuses())+len(d.GetNoEffects()) > 0
-}
-
 // FinishedWithin returns the name of the declaration that a request is delivered and finished within this long.
 func FinishedWithin(d time.Duration) string { return AnyTime + "=" + d.String() }
 

@@ -9,7 +9,7 @@ import (
 const DefaultRepairAfter = 3 * time.Minute
 
 // Repairs reports whether the cluster moves replicas by itself.
-func (m *Map) Repairs() bool { return m.ClusterVersion() >= SixthVersion && !m.Proto.Repair.GetOff() }
+func (m *Map) Repairs() bool { return !m.Proto.Repair.GetOff() }
 
 // RepairAfter returns how long a node must be silent before its replicas move, or must answer before it gets a share.
 func (m *Map) RepairAfter() time.Duration {

@@ -21,7 +21,7 @@ const (
 
 const (
 	// LowestVersion is the oldest that this program serves at. A group with older data rises to it before it serves.
-	LowestVersion = FifthVersion
+	LowestVersion = SeventhVersion
 	// HighestVersion is the newest that this program knows.
 	HighestVersion = EighthVersion
 )

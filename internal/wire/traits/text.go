@@ -11,7 +11,7 @@ import (
 //
 // The functions that read those marks serve stored permits and log entries, so they stay, and never change.
 // They also serve the guards and nodes of release 0.5.0. sdk/vectors/scopes.json has cases, which the SDKs share.
-// Spell and FitsScope serve only running programs of that release.
+// Spell keeps the scopes that this release writes like those that are stored.
 
 const (
 	// A scope's public part ends with movedMark, if that is set, and then the place.
@@ -103,11 +103,4 @@ func (t Traits) Spell(voidScope string) string {
 		return public
 	}
 	return externalref.WithPrivate(public, private)
-}
-
-// FitsScope reports whether the scope alone says all that the traits do. An empty scope has never named its adapter.
-func (t Traits) FitsScope(voidScope string) bool {
-	read := OfScope(voidScope)
-	return read.Upstream == t.Upstream && read.Outlasts == max(t.Outlasts, Nothing) &&
-		(read.Adapter == t.Adapter || voidScope == "")
 }

@@ -37,7 +37,7 @@ func TestScopesAreSpelledAndReadAsBeforeVersionSix(t *testing.T) {
 		if got := stated.Spell(c.own); got != c.spelled {
 			t.Errorf("%+v spells %q, want %q", stated, got, c.spelled)
 		}
-		if got := traits.OfScope(c.spelled); got != stated || !stated.FitsScope(c.spelled) {
+		if got := traits.OfScope(c.spelled); got != stated {
 			t.Errorf("%q has %+v, want %+v", c.spelled, got, stated)
 		}
 		if got, _ := traits.Listed(&apiv1.Permit{VoidScope: c.spelled}); got != stated {

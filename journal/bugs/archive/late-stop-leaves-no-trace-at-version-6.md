@@ -17,4 +17,4 @@ The program of 0.6.0 does not have it, so this is a regression.
 
 **Cost.** At version 6 the finished root becomes a member of the stop's incident, as it did with 0.6.0.
 
-**Test.** [The case](../../../test/cases/archive/late-stop-leaves-no-trace-at-version-6.py).
+**Test.** A case, which went when the program stopped running beside those below version 7.

@@ -11,4 +11,4 @@ an operator revoked another key while the store was down, and the group then pas
 
 **Cost.** A restore point grows by those names.
 
-**Tests.** "an old disk revokes a key in place of …" in `TestControlRollbackScripts` and `TestControlRollbackScriptsAtVersion6`. The mutant `REVOKE_HIDES_ROLLBACK` is the old code.
+**Tests.** "an old disk revokes a key in place of …" in `TestControlRollbackScripts` and `TestAStoredRevokeOfAKeyHidesNoLostChange`, which took the place of a script at version 6 and its mutant once no leader ran at that version.

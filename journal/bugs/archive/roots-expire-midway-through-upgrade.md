@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** Until the version rises, a key that old disks have brought back can renew its roots, as it can at any node of 0.5.0.
 
-**Test.** [The case](../../../test/cases/disks/roots-expire-midway-through-upgrade.py).
+**Test.** A case, which went when the program stopped running beside those below version 7.

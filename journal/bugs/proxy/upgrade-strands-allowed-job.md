@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** The old bug lasts until the upgrade ends. Such a service must then still give `--job-allow`, since an agent that chooses what the credential reads is worse than a revoke that waits.
 
-**Test.** [The case](../../../test/cases/proxy/upgrade-strands-allowed-job.py).
+**Test.** A case, which went when the program stopped running beside those below version 7.

@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** The assumption was wrong. Older programs do not read what follows an answer's farewell, so a copy now says there what it is. The same rule then holds at every version. It costs a few bytes in a copy's answers.
 
-**Tests.** test/cases/disks/one-moved-disk-stops-group-in-upgrade.py.
+**Tests.** A case, which went when the program stopped running beside those below version 7.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** The record has one more field from version 7. An old edge guards those headers only as 0.6.0 did.
 
-**Test.** [The case](../../../test/cases/proxy/old-edge-refuses-after-version-rises.py), and `TestAHeaderInDoubtIsMissingOnlyForACallerThatOffersSuchHeaders`.
+**Test.** A case, which went when the program stopped running beside those below version 7, and `TestAHeaderInDoubtIsMissingOnlyForACallerThatOffersSuchHeaders`.

@@ -17,9 +17,8 @@ def main(folder):
     restorer = None if CONTROL else old
     c = Cluster(folder + "/next", "--restore-from", archive, "--trust", c.lose(), "--edges", 0, binary=restorer)
     if restorer:
-        c.binary = program()
-        c.roll()
-    wait_for(lambda: "The cluster version is 7" in c.cli("status")[1], 40, "the version did not rise")
+        c.upgrade_from_version_6()
+    wait_for(lambda: "The cluster version is 8" in c.cli("status")[1], 40, "the version did not rise")
     c.root("after", ["crm"])
     time.sleep(2)
     since = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())

@@ -20,9 +20,8 @@ def main(folder):
     c = Cluster(folder + "/next", *restore, binary=restorer)
     wait_for(lambda: c.has_left("run"), 40, "the root did not leave")
     if restorer:
-        c.binary = program()
-        c.roll()
-    wait_for(lambda: "The cluster version is 7" in c.cli("status")[1], 40, "the version did not rise")
+        c.upgrade_from_version_6()
+    wait_for(lambda: "The cluster version is 8" in c.cli("status")[1], 40, "the version did not rise")
     time.sleep(2)
     c.root("live", ["crm"])
     c.attempt("Revoke", roots=[{"root": name, "epoch": 1} for name in ("run", "live")], reason="later")

@@ -3,7 +3,6 @@
 The grandchild's new child must then not be rebound to `next`. --control makes the first rebind after the upgrade."""
 
 import os
-import signal
 
 from corerig import CONTROL, Cluster, main, need, until
 
@@ -17,11 +16,7 @@ def scene():
         c.root("side"), c.root("next")
         CONTROL or need(c.rebind(payer, "side")[0] is None, "a rebind failed")
         if c.program != new:
-            c.program = new
-            for name in c.urls:
-                c.kill(name, sig=signal.SIGTERM)
-                c.start(name)
-                c.ready(name)
+            c.upgrade_from_version_6(new)
             version = lambda node: c.must("Cluster/GetMap", {}, node=node)["map"]["clusterVersion"]
             need(until(lambda: all(version(n) >= 7 for n in c.urls), 40), "the version did not rise")
             until(lambda: False, 2)  # The shards follow the control group.

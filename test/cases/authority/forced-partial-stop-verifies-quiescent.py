@@ -4,7 +4,6 @@ stop follows, and a person abandons the call. No certificate of that carrier "an
 quiescent. --control keeps the store up."""
 
 import os
-import signal
 import tempfile
 
 from corerig import CONTROL, Cluster, main, need, until
@@ -50,11 +49,7 @@ def scene_in(folder):
         for root in ("run", "gone", "aside"):
             need(c.revoke(root)[0] is None, "a revoke was not acknowledged")
         need(until(lambda: has_left(c, "gone"), 60), "the root did not leave")
-        c.program = new
-        for name in c.urls:
-            c.kill(name, sig=signal.SIGTERM)
-            c.start(name)
-            c.ready(name)
+        c.upgrade_from_version_6(new)
         version = lambda node: c.must("Cluster/GetMap", {}, node=node)["map"]["clusterVersion"]
         need(until(lambda: all(version(n) >= 7 for n in c.urls), 40), "the version did not rise")
         until(lambda: False, 2)  # The shards follow the control group.

@@ -3,7 +3,6 @@
 the store is down, and the operator looks at the incident. --control keeps the store up."""
 
 import os
-import signal
 import sys
 import tempfile
 
@@ -41,11 +40,7 @@ def scene_in(folder):
         for root in ("gone", "aside") if BIRTH_LIVES else ("run", "gone", "aside"):
             need(c.revoke(root)[0] is None, "a revoke was not acknowledged")
         need(until(lambda: has_left(c, "gone"), 60), "the root did not leave")
-        c.program = new
-        for name in c.urls:
-            c.kill(name, sig=signal.SIGTERM)
-            c.start(name)
-            c.ready(name)
+        c.upgrade_from_version_6(new)
         version = lambda node: c.must("Cluster/GetMap", {}, node=node)["map"]["clusterVersion"]
         need(until(lambda: all(version(n) >= 7 for n in c.urls), 40), "the version did not rise")
         until(lambda: False, 2)  # The shards follow the control group.

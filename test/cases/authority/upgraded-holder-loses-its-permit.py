@@ -3,7 +3,6 @@
 as it would if the answer was lost. --control uses a plain name."""
 
 import os
-import signal
 
 from corerig import CONTROL, Cluster, main, need, until
 
@@ -16,11 +15,7 @@ def scene():
         token = c.spawn(c.root("run"), "payer")["token"]
         admit = {"token": token, "key": "pay", "payloadDigest": "A" * 43 + "=", "holder": holder}
         c.must("Admit", admit, "crm")
-        c.program = new
-        for name in c.urls:
-            c.kill(name, sig=signal.SIGTERM)
-            c.start(name)
-            c.ready(name)
+        c.upgrade_from_version_6(new)
         version = lambda node: c.must("Cluster/GetMap", {}, node=node)["map"]["clusterVersion"]
         need(until(lambda: all(version(n) >= 7 for n in c.urls), 40), "the version did not rise")
         why = c.call("Admit", admit, "crm", seconds=8)[0]

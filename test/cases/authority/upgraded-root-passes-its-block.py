@@ -3,7 +3,6 @@
 root is reauthorized. --control uses a plain label."""
 
 import os
-import signal
 
 from corerig import CONTROL, Cluster, main, need, until
 
@@ -14,11 +13,7 @@ def scene():
     with c:
         labels = {"started-by": "ada" if CONTROL else c.root("parent")["token"]}
         c.root("run", labels=labels)
-        c.program = new
-        for name in c.urls:
-            c.kill(name, sig=signal.SIGTERM)
-            c.start(name)
-            c.ready(name)
+        c.upgrade_from_version_6(new)
         version = lambda node: c.must("Cluster/GetMap", {}, node=node)["map"]["clusterVersion"]
         need(until(lambda: all(version(n) >= 7 for n in c.urls), 40), "the version did not rise")
         c.must("Revoke", {"labels": labels, "block": True, "reason": "stolen", "requestId": "one", "waitMs": 8000})

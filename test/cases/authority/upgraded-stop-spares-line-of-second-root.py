@@ -4,7 +4,6 @@ with the grandchild. After the upgrade the planner is stopped while the grandchi
 planner has had all three roots. --control makes the last move after the upgrade."""
 
 import os
-import signal
 
 from corerig import CONTROL, Cluster, main, need, until
 
@@ -24,11 +23,7 @@ def scene():
 
         CONTROL or hand_over()
         if c.program != new:
-            c.program = new
-            for name in c.urls:
-                c.kill(name, sig=signal.SIGTERM)
-                c.start(name)
-                c.ready(name)
+            c.upgrade_from_version_6(new)
             version = lambda node: c.must("Cluster/GetMap", {}, node=node)["map"]["clusterVersion"]
             need(until(lambda: all(version(n) >= 7 for n in c.urls), 40), "the version did not rise")
             until(lambda: False, 2)  # The shards follow the control group.

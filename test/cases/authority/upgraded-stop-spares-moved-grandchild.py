@@ -3,7 +3,6 @@
 is stopped while the grandchild has a call open under `next`. --control makes the rebinds after the upgrade."""
 
 import os
-import signal
 import sys
 
 from corerig import CONTROL, Cluster, main, need, until
@@ -28,11 +27,7 @@ def scene():
 
         if not CONTROL:
             hand_over()
-        c.program = new
-        for name in c.urls:
-            c.kill(name, sig=signal.SIGTERM)
-            c.start(name)
-            c.ready(name)
+        c.upgrade_from_version_6(new)
         version = lambda node: c.must("Cluster/GetMap", {}, node=node)["map"]["clusterVersion"]
         need(until(lambda: all(version(n) >= 7 for n in c.urls), 40), "the version did not rise")
         until(lambda: False, 2)  # The shards follow the control group.

@@ -4,7 +4,16 @@ that its directory is a copy and needs an original or a vouch. The group must th
 
 --control makes the backup after the upgrade."""
 
+import subprocess
+
 from disks import *
+
+
+def adopt_and_start(c):
+    for name in c.names:
+        subprocess.run([c.program, "adopt", "--config", c.node[name]["config"]], check=True)
+    c.start(*c.names)
+
 
 new = os.environ["ROOTFENCE"]
 os.environ["ROOTFENCE"] = os.environ.get("ROOTFENCE_0_6") or give_up("set ROOTFENCE_0_6 to release 0.6.0")
@@ -16,14 +25,14 @@ with Cluster() as c:
     for label in "before", "after":
         c.stop(*c.names)
         c.back_up(label, *c.names)
-        c.start(*c.names)
-        until(lambda: "version is 7" in c.run("status")[1], "the version did not rise")
+        adopt_and_start(c)
+        until(lambda: "version is 8" in c.run("status")[1], "the version did not rise")
         c.receipt(token, label)
         time.sleep(2)
     c.revoke("run")[0] is None or give_up("the revoke was not acknowledged")
     c.stop(*c.names)
     c.put_back("after" if CONTROL else "before", *c.names)
-    c.start(*c.names)
+    adopt_and_start(c)
     reason = c.commit(token, "late", 10)[0]
     noticed = sum("directory is a copy" in c.log(name) for name in c.names)
     finish(

@@ -10,7 +10,6 @@ def main(folder):
     c = Planned(
         folder + "/c",
         [{"name": "payments", "handler": "payments", "partitions": 1}],
-        binary=os.environ["ROOTFENCE_0_5"] if "--old" in sys.argv else None,
         shards=1,
         archive={"location": archive},
     )

@@ -14,11 +14,7 @@ def main():
         ids = [c.must("root", "create", "b", "--service", "api"), "job-rfk_export_nightly"]
         for root in ids:
             c.must("root", "create", root, "--service", "api", "--label", "by=thief")
-        for node in c.nodes:
-            c.stop(node)
-            node["argv"][0] = new
-            c.start(node)
-        c.program = new
+        c.upgrade_from_below_version_7(new)
         wait_for(lambda: c.cli("root", "list").returncode == 0, 40, "the upgraded cluster does not serve")
         c.save("list.csv", c.must("root", "list", "--label", "by=thief", "--csv") + "\n")
         listed, out = os.path.join(c.dir, "list.csv"), os.path.join(c.dir, "out")

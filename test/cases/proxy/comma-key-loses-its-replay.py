@@ -13,10 +13,7 @@ def main():
     with c:
         call = c.agent()[1], "POST", "/tiles", "3,4" if CONTROL else "3,3", b"{}"
         need(c.send(*call).status == 201, "the old release refused the write")
-        for node in c.sinks:
-            c.stop(node)
-            node["argv"][0] = new
-            c.start(node)
+        c.upgrade_from_below_version_7(new)
         got = c.send(*call)
         need(got.status in (201, 400), f"the repeat got {got}")
         return not got.replayed, f"the repeat of a committed write got {got}"

@@ -5,7 +5,7 @@ upgraded, and an agent makes an order whose answer has the word "test". --contro
 import os
 import time
 
-from rig import CONTROL, SECRET, Api, Cluster, need, run, wait_for
+from rig import CONTROL, SECRET, Api, Cluster, need, run
 
 
 def main():
@@ -22,12 +22,7 @@ def main():
         c.save("credential", f"Authorization: Bearer {SECRET}\n")
         time.sleep(1.5)
         need(all(a.status == 201 for a in orders("before")), "the old release withholds the answers too")
-        for node in c.nodes + c.edges:
-            c.stop(node)
-            node["argv"][0] = new
-            c.start(node)
-        c.program = new
-        wait_for(lambda: "version is 7" in c.cli("status").said, 15)
+        c.upgrade_from_below_version_7(new)
         after = orders("after")
         c.must("service", "end-secrets", "api")
         time.sleep(6)

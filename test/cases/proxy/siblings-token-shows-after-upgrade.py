@@ -7,7 +7,7 @@ import os
 import secrets
 import sys
 
-from rig import CONTROL, Api, Cluster, Login, fetch, need, run, wait_for
+from rig import CONTROL, Api, Cluster, Login, fetch, need, run
 
 OWN = "--own-clients" in sys.argv
 login = Login(lambda: secrets.token_hex(20))
@@ -47,12 +47,7 @@ def main():
             need(got.status == 200, f"the other service's read got {got}")
         if not OWN:
             need(not shown(), "the old release shows a token too")
-            for node in c.nodes + c.edges:
-                c.stop(node)
-                node["argv"][0] = new
-                c.start(node)
-            c.program = new
-            wait_for(lambda: "version is 7" in c.cli("status").said, 15)
+            c.upgrade_from_below_version_7(new)
         seen = shown()
         need(c.revoke(root, "20s"), "the revoke is pending")
         for header in seen[:1]:

@@ -29,10 +29,7 @@ def main():
         parent = c.must("root", "create", "run-1", "--service", "api")
         workers = [c.must("spawn", f"worker-{n}", "--service", "api", "--token", parent) for n in range(3)]
         need(pay(workers[0]) and pay(workers[1]) and len(payments) == 1, "the old release did not pay once")
-        for node in c.nodes:
-            c.stop(node)
-            node["argv"][0] = new
-            c.start(node)
+        c.upgrade_from_below_version_7(new)
         got = wait_for(lambda: pay(workers[2]), 40, "the upgraded cluster does not serve")
         return len(payments) > 1, f"the sibling's repeat got {got}, and the API has made {len(payments)} payment(s)"
 

@@ -6,7 +6,7 @@ import os
 import secrets
 import time
 
-from rig import CONTROL, Api, Cluster, Login, need, run, wait_for
+from rig import CONTROL, Api, Cluster, Login, need, run
 
 login, ended = Login(lambda: secrets.token_hex(20), life=8), []
 NAMES = ("api", "billing")
@@ -35,12 +35,7 @@ def main():
         services = ["--service", "api", "--service", "billing"]
         token = c.must("spawn", "agent", *services, "--token", c.must("root", "create", "run-1", *services))
         need(all(a.status == 202 for a in both("POST")), "the old release does not serve both")
-        for node in c.edges + c.nodes:
-            c.stop(node)
-            node["argv"][0] = new
-            c.start(node)
-        c.program = new
-        wait_for(lambda: "version is 7" in c.cli("status").said, 15)
+        c.upgrade_from_below_version_7(new)
         time.sleep(10)
         got = both("GET")
         # The owner does what the status advises.

@@ -59,14 +59,14 @@ func adoptAll(f *fleet.Fleet, answers ...string) {
 // The new program would lead, and raise its groups to a version at which the other nodes stop.
 func TestANodeThatIsAdoptedTooEarlyStaysOutOfItsGroups(t *testing.T) {
 	f := fleet.Start(t, local.Spec{
-		Release: localtest.Release(t, fourthRelease), Shards: 1, Services: fleet.StandIns("payments"),
+		Release: localtest.Release(t, sixthRelease), Shards: 1, Services: fleet.StandIns("payments"),
 	})
 	carrier := f.Root("live", 1, "payments")[0]
 	first := f.Commit("payments", fleet.Effect(carrier, "first")).Receipt
 	early := f.Nodes("payments")[0]
 	f.Must(f.Cluster.Terminate(early))
 	expectRefusal(f, "rootfence adopt", early, "serve")
-	f.Must(runFor(f, early, "adopt", "--own-data"))
+	f.Must(runFor(f, early, "adopt"))
 	f.Must(f.Cluster.Upgrade(early))
 	// It warns at most once a second, and only while it polls.
 	isReady := func() bool {
@@ -92,7 +92,7 @@ func TestANodeThatIsAdoptedTooEarlyStaysOutOfItsGroups(t *testing.T) {
 	second, err := f.SettledAt(f.Nodes("payments")[1], "payments", fleet.Effect(carrier, "second"))
 	f.Must(err)
 
-	adoptAll(f, "--own-data")
+	adoptAll(f)
 	awaitNewVersion(f)
 	f.ReplayedEverywhere("payments", fleet.Effect(carrier, "first"), first)
 	f.ReplayedEverywhere("payments", fleet.Effect(carrier, "second"), second.Receipt)

@@ -30,7 +30,7 @@ func awaitNewVersion(f *fleet.Fleet) {
 	f.Must(f.Cluster.WaitReady(f.Ctx))
 }
 
-// The store is down throughout, which an upgrade must not wait for.
+// The store is down throughout a rolling upgrade, which must not wait for it. A cluster that has stopped whole does.
 func TestSuspensionsHoldThroughTheUpgrade(t *testing.T) { fromEachRelease(t, suspensionsHold) }
 
 func suspensionsHold(t *testing.T, release string, released topology.Version) {
@@ -50,7 +50,9 @@ func suspensionsHold(t *testing.T, release string, released topology.Version) {
 		}
 	}
 	suspendOneMore("old")
-	f.Must(os.Rename(archive, archive+".away"))
+	if released >= topology.LowestVersion {
+		f.Must(os.Rename(archive, archive+".away"))
+	}
 	upgradeAll(f, released, suspendOneMore)
 	suspendOneMore("new")
 }

@@ -46,9 +46,12 @@ func fromEachRelease(t *testing.T, test func(t *testing.T, release string, versi
 
 // upgradeAll upgrades a cluster in the way that its version allows. If that is one node at a time, it calls afterEach.
 func upgradeAll(f *fleet.Fleet, released topology.Version, afterEach func(node string)) {
-	if released < topology.LowestVersion {
+	switch {
+	case released < topology.FifthVersion:
 		adoptAll(f, "--own-data", "--former-keys-handled")
-	} else {
+	case released < topology.LowestVersion:
+		adoptAll(f)
+	default:
 		for _, node := range f.Cluster.File.Processes() {
 			if version := clusterVersion(f); version != released {
 				f.Fatalf("the cluster is at version %d, and %s is not upgraded", version, node.Name)

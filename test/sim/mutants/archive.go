@@ -46,7 +46,6 @@ var archiveMutants = []mutant{
 	{"NO_CONTROL_CHECK", []edit{
 		{archive + "controlrollback.go", "lacksChanges(state, newest.RestorePoint)", "false"},
 	}},
-	{"REVOKE_HIDES_ROLLBACK", []edit{{archive + "controlrollback.go", "if !namesRevokedKeys(point) {", "if true {"}}},
 	{"SUSPECT_CHANGES", []edit{{archive + "pointmaker.go", "needsCurrentKeys(request)", "false"}}},
 	{"CHANGED_IS_IDLE", []edit{{archive + "rollback.go", "w.host.Stream.touched || ", ""}}},
 	{"SUSPECT_CONFIRMS", []edit{{sink + "deliver.go", "Suspicion(); err != nil {", "Suspicion(); false {"}}},
