@@ -2,6 +2,8 @@ package authority_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/coretest"
+	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -82,4 +85,59 @@ func TestARevokeDoesNotWaitForTheLeavesOfFinishedRuns(t *testing.T) {
 	began := w.Now
 	w.Acknowledge(revoked)
 	w.Check(w.RootDetail(revoked).Evidence.GetFinal() && w.Now-began <= 2*coretest.Tick, "it waited")
+}
+
+// Nobody asks for a finished run's evidence, so a fetch that the leader forgot would never be made up for.
+func TestAfterAnOverloadOnlyAnOpenPermitKeepsAFinishedRunFromBeingFinal(t *testing.T) {
+	for seed := range uint64(5) {
+		w, rng := coretest.NewWorld(t), rand.New(rand.NewPCG(seed, 0))
+		roots := runs(w, 160)
+		var settlements []sink.Op
+		for _, root := range roots[:40] {
+			settlements = append(settlements, w.Permit(ident.Carrier{Birth: root, Ordinal: 1}, "key", ident.Committed))
+		}
+		rng.Shuffle(len(roots), func(i, j int) { roots[i], roots[j] = roots[j], roots[i] })
+		// A third of the calls between groups outlast their timeouts and land later, and some answers come late.
+		slow, late := map[proto.Message]bool{}, []func(){}
+		w.Hold = func(_, _ *topology.Group, request proto.Message) bool {
+			if _, drawn := slow[request]; !drawn {
+				slow[request] = rng.IntN(3) == 0
+			}
+			return slow[request]
+		}
+		w.Intercept = func(_ proto.Message, deliver func()) bool {
+			if rng.IntN(3) > 0 {
+				return false
+			}
+			late = append(late, deliver)
+			return true
+		}
+		catchUp := func() {
+			for _, deliver := range late {
+				deliver()
+			}
+			late = nil
+		}
+		for some := range slices.Chunk(roots, 16) {
+			finishAll(w, some...)
+			w.Run(time.Duration(rng.IntN(1500)) * time.Millisecond)
+			if catchUp(); len(settlements) > 20 {
+				w.Do(settlements[0])
+				settlements = settlements[1:]
+			}
+			if seed%2 == 1 && rng.IntN(8) == 0 { // A new leader asks for every leaf again.
+				w.Restart()
+			}
+		}
+		w.Hold, w.Intercept = nil, nil
+		catchUp()
+		w.Run(3 * time.Second)
+		pending := int(pendingRevokes(w))
+		w.Check(pending == len(settlements), "seed %d: %d are pending, for %d permits", seed, pending, len(settlements))
+		for _, settle := range settlements {
+			w.Do(settle)
+		}
+		w.Run(time.Second)
+		w.Check(pendingRevokes(w) == 0, "seed %d: some are not final", seed)
+	}
 }
