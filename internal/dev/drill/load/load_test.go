@@ -222,3 +222,16 @@ func TestThinCallersCarryNineTenths(t *testing.T) {
 		}
 	}
 }
+
+// When the drill stops waiting, every late effect ends at once, and with it the runs that were full.
+func TestAFinishThatIsNeverSentIsNotRecorded(t *testing.T) {
+	g := idle(t, 1)
+	ctx, stop := context.WithCancel(t.Context())
+	stop()
+	g.ctx = ctx
+	id, _ := g.rec.Roots.Add()
+	g.finish(&root{id: id})
+	if g.busy.Wait(); g.rec.RevokeSent(id) != record.Never {
+		t.Error("the checker will ask for the certificate of a live root")
+	}
+}
