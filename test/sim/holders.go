@@ -9,6 +9,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/sink"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
@@ -73,6 +74,9 @@ func (w *world) hold(holder *history.Holder, h habits) error {
 	}
 	if h.restarts {
 		outcome = ident.Open
+	}
+	if outcome == ident.Committed && !h.dies && permit%2 == 0 && w.settleByAttempt(holder, permit) {
+		return nil
 	}
 	if !h.dies || h.restarts {
 		w.persist(e, func() bool { return w.settle(holder, sink.Op{Attempt: permit, Outcome: outcome}) })
@@ -163,6 +167,28 @@ func (w *world) settle(holder *history.Holder, op sink.Op) bool {
 		w.note("settled: " + op.Outcome.String())
 	}
 	return answer.Err == nil
+}
+
+// settleByAttempt is how a node's own guard first tries to commit. It makes the receipt itself, as that guard does.
+// A partition below version 8 must refuse it.
+func (w *world) settleByAttempt(holder *history.Holder, attempt uint64) bool {
+	op := sink.Op{Kind: sink.SettleEach, Payload: sink.AppendSettled(nil, attempt, holder.Name, []byte(holder.Name), nil)}
+	answered := w.history.Settle(holder, ident.Committed)
+	reply, err := call(w, w.partitionOf(holder.Effect), &pb.Ops{Data: op.Append(nil)})
+	var result sink.Result
+	result.Decode(&codec.Reader{Rest: reply.GetData()})
+	sequence, root := sink.ReadSettled(&codec.Reader{Rest: result.Row.Result}, holder.Effect.Carrier.ID.Birth)
+	if sequence == 0 {
+		w.note("not settled by attempt", err)
+		return false
+	}
+	answered(history.Answer{First: true, Receipt: &history.Receipt{
+		Root: root, Sequence: sequence, Attempt: attempt, Outcome: ident.Committed,
+		PayloadDigest: sha256.Sum256([]byte(holder.Payload)), TimeMs: result.Row.TimeMs, Result: holder.Name,
+	}})
+	w.note("settled: " + ident.Committed.String())
+	w.note("settled by attempt")
+	return true
 }
 
 func byPerson(op sink.Op) sink.Op {

@@ -25,6 +25,8 @@ var coverage = map[string]int{
 	"giving up":        100,
 	"settled: refused": 100, "settled: not_processed": 100, "settled: open": 100,
 	"shared a request": 1000,
+
+	"settled by attempt": 1000, "not settled by attempt": 100,
 	"rebind: ok":       1000, "rebind: REVOKED": 1000, "spawned under another root": 100,
 	"revoke: acknowledged": 1000, "revoke: forced": 10, "certificate: pending": 100, "certificate: quiescent": 1000,
 	"disk: empty": 10, "disk: rolled back": 10, "disk: corrupt log": 10, "disk: corrupt store": 1,

@@ -295,7 +295,7 @@ func (g *Group) Offload(_ replica.Priority, job, done func()) {
 }
 
 // Version implements replica.Leader.
-func (g *Group) Version() topology.Version { return topology.HighestVersion }
+func (g *Group) Version() topology.Version { return g.w.Layout.ClusterVersion() }
 
 // Propose implements replica.Leader.
 func (g *Group) Propose(data []byte, applied func(any)) {

@@ -36,14 +36,6 @@ func (x *hashIndex[T]) find(hash uint64, matches func(*T) bool) *T {
 	}
 }
 
-// atHome returns what find would look at first. It is for prefetching.
-func (x *hashIndex[T]) atHome(hash uint64) hashed[T] {
-	if len(x.places) == 0 {
-		return hashed[T]{}
-	}
-	return x.places[x.wrap(hash)]
-}
-
 func (x *hashIndex[T]) add(hash uint64, item *T) {
 	if x.count++; 2*x.count > len(x.places) {
 		x.resize(max(2*len(x.places), minPlaces))
