@@ -143,13 +143,18 @@ func (w *World) start(spec *topology.Group, db store.DB, index uint64) {
 	g.Role = g.Machine.Lead(g)
 }
 
-// Restart rebuilds every group from a checkpoint, under a leader that remembers nothing.
-func (w *World) Restart() {
+// Restart rebuilds every group from a checkpoint, under a leader that remembers nothing. No row is left young.
+func (w *World) Restart() { w.RestartAfter(2) }
+
+// RestartAfter is Restart after that many checkpoints. A partition's first may leave its rows young.
+func (w *World) RestartAfter(checkpoints int) {
 	for _, spec := range w.Layout.Groups {
 		g := w.Groups[spec.ID]
-		checkpoint := g.Machine.Checkpoint()
-		w.Must(g.DB.Commit(checkpoint.Write))
-		checkpoint.Done()
+		for range checkpoints {
+			checkpoint := g.Machine.Checkpoint()
+			w.Must(g.DB.Commit(checkpoint.Write))
+			checkpoint.Done()
+		}
 		w.start(spec, g.DB, g.index)
 	}
 	w.Run(Tick)

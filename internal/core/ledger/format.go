@@ -19,17 +19,21 @@ import (
 //	D bucket number      record of the directory
 //	F run group          filters of a group of pages
 //	H root               head
+//	Q number             copy of young rows
 //	R root lastSequence  chunk: consecutive rows of one root
 //	T root               tallies
 //	X run page           page of a run
 //
 // Numbers are eight big-endian bytes in keys, or one in those of the directory, and varints in values.
-const formatVersion = 2
+//
+// A store without young rows has filedFormat, which releases before cluster version 8 can read.
+const formatVersion, filedFormat = 3, 2
 
 const (
 	directoryPrefix = 'D'
 	filtersPrefix   = 'F'
 	headPrefix      = 'H'
+	youngPrefix     = store.Young
 	chunkPrefix     = store.Permanent
 	talliesPrefix   = 'T'
 	pagePrefix      = 'X'
@@ -81,12 +85,19 @@ type meta struct {
 	rows, lastRun uint64
 	// lastChained is the last sequence of the rows from version 1. In format 1 that is all of them.
 	lastChained uint64
+	// copies counts those of young rows, which follow the last sequence.
+	copies uint64
 	// replaced has the id and size of each run whose pages are still to be deleted.
 	replaced []run
 }
 
 func appendMeta(b []byte, m *meta) []byte {
-	b = codec.AppendNumbers(append(append(b, formatVersion), m.hashKey[:]...), m.rows, m.lastRun, m.lastChained)
+	formatAt := len(b)
+	b = codec.AppendNumbers(append(append(b, filedFormat), m.hashKey[:]...), m.rows, m.lastRun, m.lastChained)
+	if m.copies > 0 {
+		b[formatAt] = formatVersion
+		b = codec.AppendNumbers(b, m.copies)
+	}
 	for _, r := range m.replaced {
 		b = codec.AppendNumbers(b, r.id, r.entries)
 	}
@@ -106,6 +117,9 @@ func decodeMeta(value []byte) (m meta) {
 	m.lastChained = m.rows
 	if version > 1 {
 		m.lastChained = r.Uvarint()
+	}
+	if version > filedFormat {
+		m.copies = r.Uvarint()
 	}
 	for len(r.Rest) > 0 {
 		m.replaced = append(m.replaced, run{id: r.Uvarint(), entries: r.Uvarint()})

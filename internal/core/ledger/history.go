@@ -9,9 +9,9 @@ import (
 // has a copy with no active generation. Scans return whether they ran to the end.
 type history struct {
 	state store.Reader
-	// stored is the last sequence of the last checkpoint that is done.
+	// stored is the last sequence of the last filing that is done.
 	stored uint64
-	// checkpoints counts those that are done, since the start.
+	// checkpoints counts the filings that are done, since the start.
 	checkpoints uint64
 	// lastChained is the last sequence of the rows from version 1, which keep that version's digests.
 	lastChained uint64

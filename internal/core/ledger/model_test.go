@@ -139,6 +139,8 @@ type trial struct {
 	lastChained uint64
 	// A busy trial has few roots and few checkpoints, so that a root gathers many pending rows.
 	busy bool
+	// youngBytes has the budgets that checkpoints draw from. Without any, each files the rows.
+	youngBytes []int64
 	// saved is the model as the store has it, and saving as the checkpoint in flight does.
 	model, saved, saving model
 	checkpoint           store.Checkpoint
@@ -148,7 +150,7 @@ type trial struct {
 }
 
 func TestLedgerAgreesWithModel(t *testing.T) {
-	for seed := range uint64(50) {
+	for seed := range uint64(80) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			x := &trial{t: t, random: rand.New(rand.NewPCG(seed, 1)), db: memoryDB(t), saved: model{}}
 			names := [...]string{"root-", strings.Repeat("too-long-to-lie-in-its-record-", 3)}
@@ -156,7 +158,10 @@ func TestLedgerAgreesWithModel(t *testing.T) {
 				x.roots = append(x.roots, ident.NewRoot(fmt.Sprint(names[i/2%2], i/2), uint32(1+i%2)))
 			}
 			x.mask = pick(x, defaultTuning.hashMask, defaultTuning.hashMask, 0xf0_0000_0003, 0xff)
-			x.busy = seed >= 40
+			x.busy = seed >= 40 && seed < 50 || seed >= 75
+			if seed >= 50 {
+				x.youngBytes = []int64{0, 4 << 10, 64 << 10, 64 << 10, 1 << 20, 1 << 20}
+			}
 			if x.busy {
 				x.roots = x.roots[:min(2, len(x.roots))]
 			}
@@ -256,7 +261,11 @@ func (x *trial) advanceCheckpoint() {
 	switch {
 	case x.checkpoint == nil:
 		x.runJobs()
-		x.checkpoint, x.saving = x.ledger.Checkpoint(), x.model.frozenCopy()
+		if x.saving = x.model.frozenCopy(); x.youngBytes == nil {
+			x.checkpoint = x.ledger.Checkpoint()
+		} else {
+			x.checkpoint = x.ledger.CheckpointWithin(pick(x, x.youngBytes...))
+		}
 	case x.committed != nil:
 		x.awaitCommit()
 	case x.saving != nil:
@@ -384,8 +393,8 @@ func checkAccounts(t *testing.T, l *Ledger, inFlight ...store.Checkpoint) {
 	t.Helper()
 	var used, filters int64
 	for _, c := range inFlight {
-		if c != nil {
-			used -= c.(*checkpoint).tailGrowth
+		if filing, files := c.(*checkpoint); files {
+			used -= filing.tailGrowth
 		}
 	}
 	c, roots, hot := &l.cache, 0, 0
