@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 	"time"
 
@@ -125,5 +126,40 @@ func BenchmarkFullBudget(b *testing.B) {
 	}
 	for what, took := range longest {
 		b.ReportMetric(took.Seconds()*1000, what+"-ms")
+	}
+}
+
+// BenchmarkFilingPeriods gives a ledger one partition's share of a wide fleet: 8,000 rows of 13,000 roots in each
+// checkpoint. It reports the processor time of a row over whole periods, with the store's own work.
+func BenchmarkFilingPeriods(b *testing.B) {
+	const rowsAtOnce, checkpoints = 8000, 68
+	roots := make([]ident.Root, 13_000)
+	for i := range roots {
+		roots[i] = ident.NewRoot(fmt.Sprint("run-", i), 1)
+	}
+	used := func() time.Duration {
+		var usage syscall.Rusage
+		must.Do(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	for _, period := range []int{1, 4, 17, 34} {
+		b.Run(fmt.Sprint("period=", period), func(b *testing.B) {
+			for b.Loop() {
+				db, zipf := diskDBs(b, 1)[0], rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.001, 50, uint64(len(roots)-1))
+				l, before := Open(db, 256<<20, secret), used()
+				for n := range checkpoints {
+					for i := range rowsAtOnce {
+						root := roots[zipf.Uint64()]
+						l.Root(root).Append(nthRow(root, n*rowsAtOnce+i))
+					}
+					if (n+1)%period == 0 {
+						save(b, db, l)
+					} else {
+						saveWithin(b, db, l, 64<<20)
+					}
+				}
+				b.ReportMetric(float64(used()-before)/rowsAtOnce/checkpoints, "cpu-ns/row")
+			}
+		})
 	}
 }
