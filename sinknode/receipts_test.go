@@ -43,7 +43,8 @@ func TestAnEmbeddedEffectsReceiptIsItsRowAndItsUpstreamMayKeepThePayload(t *test
 		callers.Go(func() {
 			for i := range 10 {
 				key := fmt.Sprint(kind, " ", i)
-				if first, again := commit(key), commit(key); !again.Replayed || !proto.Equal(first.Receipt, again.Receipt) {
+				first, again := commit(key), commit(key)
+				if !again.Replayed || !proto.Equal(first.Receipt, again.Receipt) {
 					t.Errorf("%s got\n%v and then\n%v", key, first, again)
 				}
 			}

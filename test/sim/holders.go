@@ -172,7 +172,8 @@ func (w *world) settle(holder *history.Holder, op sink.Op) bool {
 // settleByAttempt is how a node's own guard first tries to commit. It makes the receipt itself, as that guard does.
 // A partition below version 8 must refuse it.
 func (w *world) settleByAttempt(holder *history.Holder, attempt uint64) bool {
-	op := sink.Op{Kind: sink.SettleEach, Payload: sink.AppendSettled(nil, attempt, holder.Name, []byte(holder.Name), nil)}
+	op := sink.Op{Kind: sink.SettleEach}
+	op.Payload = sink.AppendSettled(nil, attempt, holder.Name, []byte(holder.Name), nil)
 	answered := w.history.Settle(holder, ident.Committed)
 	reply, err := call(w, w.partitionOf(holder.Effect), &pb.Ops{Data: op.Append(nil)})
 	var result sink.Result

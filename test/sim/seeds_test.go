@@ -25,8 +25,6 @@ var coverage = map[string]int{
 	"giving up":        100,
 	"settled: refused": 100, "settled: not_processed": 100, "settled: open": 100,
 	"shared a request": 1000,
-
-	"settled by attempt": 1000, "not settled by attempt": 100,
 	"rebind: ok":       1000, "rebind: REVOKED": 1000, "spawned under another root": 100,
 	"revoke: acknowledged": 1000, "revoke: forced": 10, "certificate: pending": 100, "certificate: quiescent": 1000,
 	"disk: empty": 10, "disk: rolled back": 10, "disk: corrupt log": 10, "disk: corrupt store": 1,
@@ -34,6 +32,7 @@ var coverage = map[string]int{
 	"crash inside a write":     10, "crash inside a step": 10, "pause inside a step": 10, "fault: blackout": 10,
 	"certificate from a stored signature": 1000, "amended": 100,
 	"moving": 10, "node lost for good": 1, "log: installed a snapshot": 100,
+	"settled by attempt": 1000, "not settled by attempt": 100,
 }
 
 func TestSeeds(t *testing.T) { runSeeds(t, 1, fixedSeeds, coverage) }

@@ -48,7 +48,8 @@ func TestAnEmbeddedEffectIsSettledInFullUnlessSettleEachHasFiledIt(t *testing.T)
 					go reply(answer, err)
 				})
 				r.routes.Proto.ClusterVersion = uint32(c.version)
-				for _, answer := range exchange(t.Context(), t, r.sink, commits("mail", 0, effects, same(r.token("a", "mail")))) {
+				batch := commits("mail", 0, effects, same(r.token("a", "mail")))
+				for _, answer := range exchange(t.Context(), t, r.sink, batch) {
 					equal(t, "the outcome", answer.Receipt.GetOutcome(), "committed")
 				}
 				equal(t, "a SettleEach was sent", each.Load() > 0, c.version >= topology.EighthVersion)
