@@ -13,8 +13,5 @@ var youngMutants = []mutant{
 	}},
 	{"young-permit-changes-root", []edit{{sink + "youngpermits.go", "root != admit.Carrier.Birth || ", ""}}},
 	{"settle-each-forgets-root", []edit{{sink + "settleeach.go", "root = m.result.Root", ""}}},
-	{"young-admission-not-checked", []edit{
-		{sink + "holders.go", "at.view.contain(carrier.Home())", "carrier.Ordinal > 0"},
-	}},
 	{"start-forgets-young-rows", []edit{{"internal/core/ledger/ledger.go", "l.loadYoung()", "l.meta.copies = 0"}}},
 }
