@@ -113,6 +113,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [The most effects a second, against PostgreSQL](throughput.md)
 - [Rows stay in Pebble, and segment files lost](ledger-storage.md)
 - [A ledger costs what it keeps in memory](ledger-memory.md)
+- [Young rows: most checkpoints only copy](young-rows.md)
+- [Young permits, and a direct road for the embedded guard](young-permits.md)
 - [A start takes seconds, whatever the rate was](bounded-restart.md)
 - [Exporting a long ledger](ledger-export.md)
 - [On many machines](many-machines.md)

@@ -1,0 +1,49 @@
+# Young rows: most checkpoints only copy
+
+## The problem
+
+A fleet has tens of thousands of roots at twelve services. Between two checkpoints a root has about one row at a partition, so filing by root cost one Pebble key and one change of the directory for each row.
+Replays, leaves and packs then read those scattered keys back, and the mover listed every root again and again.
+
+## The options
+
+| | a checkpoint | a start | the largest filing |
+|---|---|---|---|
+| file at every checkpoint | a key for each root | reads the directory | one checkpoint's rows |
+| the prototype: copy flat, and file at half of `ledgerMemoryMiB` or after 64 checkpoints | a key for each 32 KiB | up to 2 GiB a node | up to all partitions of a log at once, since their counts run together |
+| file one generation over several checkpoints | the same | must resume a half-filed generation | as small as we like |
+| **copy flat, and let partitions file in turn** | the same | up to 1 GiB a node | usually one partition's 17 checkpoints, and at most its budget and one checkpoint's rows |
+
+The prototype took the sinks from 101 and 103 µs an effect to 86 and 95, over 50 s at 37,500 effects a second. We had guessed at a gain of 20 µs, and storage's parts gained 5 to 11.
+We did not build the third option. Heads, the directory and the last sequence must change together, so only the chunks could have gone early, and turns bound the step without a new state on disk.
+
+A period counted in checkpoints follows each partition's own rate, and needs no budget shared between groups. It is prime, because the ids of a log's partitions are evenly spaced.
+`BenchmarkFilingPeriods` in `internal/core/ledger` chose it. It gives one replica 8,000 rows of 13,000 roots in each checkpoint, over whole periods, with Pebble's flushes.
+
+| checkpoints from one filing to the next | 1 | 4 | 17 | 34 |
+|---|---|---|---|---|
+| CPU, µs a row, in three runs | 5.6, 5.6, 6.1 | 3.5, 4.2, 4.2 | 3.0, 2.6, 3.0 | 2.7, 2.7, 2.6 |
+
+## A full budget
+
+`BenchmarkFullBudget` fills the largest budget, 64 MiB, with 525,000 rows of 40,000 roots. These are three runs.
+
+| | ms |
+|---|---|
+| the longest copying checkpoint: on the group's goroutine; in the background | 2.4, 0.7, 1.7; 17, 11, 11 |
+| the filing: on the group's goroutine; in the background | 0.08, 0.07, 0.06; 337, 351, 367 |
+| a new leader's first lookup | 0.02, 0.01, 0.01 |
+| a start | 216, 237, 227 |
+
+A node has at most sixteen such budgets, so its start takes at most about 3.6 s more of processor time. We extrapolated that figure. Followers index their young rows, so a failover has nothing to build.
+
+## The traps
+
+- **An older program would ignore the copies, and lose their rows.** So none is written below version 8, and a store that has any has ledger format 3, which 0.7.0 refuses.
+- **A full sweep lists roots by their filed heads.** The prototype filed while a sweep was due, but a new signing key could find a young checkpoint already in the store, and declare the archive whole without those rows.
+  The sweep now also waits until the stored checkpoint has no young row.
+- **An idle group never checkpoints again,** so rows that had left for the archive could stay for ever. A quiet partition therefore files. If the very last checkpoint was a busy one, they stay until the next entry.
+  When a whole log falls quiet, its partitions file together. That is the largest step, and comes when there is time for it.
+- **A filing needs disk before the copies are gone,** so young rows count in the node's reserve.
+- **A start may file before it has applied an entry,** so it sets `RowsMove` itself.
+- **The index's secret came from the signing key until the first filing.** A copying checkpoint now stores it too.
