@@ -35,12 +35,17 @@ func writeHints(hints []string) error {
 	return os.WriteFile(hintsFile, []byte(strings.Join(lines, "")), 0o600)
 }
 
-// suitesAfter returns the suites, with the hint's test ahead of them.
+// suitesAfter returns the suites, with the hint's test ahead of them. Nearly any change gives a numbered storm another
+// course, so the other storms of its test come next.
 func suitesAfter(hint string) [][]string {
 	if hint == "" {
 		return suites
 	}
-	return slices.Concat([][]string{{"-test.run", patternOf(hint)}}, suites)
+	first := [][]string{{"-test.run", patternOf(hint)}}
+	if test, storm, _ := strings.Cut(hint, "/"); storm != "" && strings.Trim(storm, "0123456789") == "" {
+		first = append(first, []string{"-test.run", patternOf(test)})
+	}
+	return slices.Concat(first, suites)
 }
 
 // patternOf returns the value of -test.run that chooses one test or subtest.
