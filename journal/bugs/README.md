@@ -414,7 +414,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Finished jobs' failed reads make the gateway refuse every new carrier's reads](mcp/finished-jobs-failed-reads-block-root.md) | open |
 | [A stdio server's list of tools once did not come](mcp/mcp-listing-hung-once.md) | open |
 | [A read that failed long ago makes a revoke need the gateway](mcp/old-failed-read-holds-revoke.md) | open |
-| [A sealed sub-agent's thread goes on after the stop of its parent](mcp/stop-spares-sealed-childs-thread.md) | open |
 | [A failed read's helper acted after the acknowledgement](mcp/failed-read-starts-helper.md) | fixed in part |
 | [A revoke locked a rebound carrier out of a stdio server](mcp/mcp-rebound-carrier-locked-out.md) | fixed in part |
 | [A task's id that was given out again showed a sibling's result](mcp/mcp-reused-id-gives-siblings-result.md) | fixed in part |
@@ -422,8 +421,9 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The gateway declined a rebound carrier's question](mcp/rebound-tasks-question-is-declined.md) | fixed in part |
 | [A seal cancelled a live root's task](mcp/seal-cancels-waiting-task.md) | fixed in part |
 | [A seal ended a live sibling's server](mcp/seal-ends-live-siblings-server.md) | fixed in part |
-| [A server's thread went on after its carrier's stop](mcp/stop-leaves-servers-thread.md) | fixed in part |
 | [Helpers that the gateway did not wait for](mcp/mcp-unseen-helpers.md) | assumed |
+| [A server's thread went on after its carrier's stop](mcp/stop-leaves-servers-thread.md) | assumed |
+| [A sealed sub-agent's thread goes on after the stop of its parent](mcp/stop-spares-sealed-childs-thread.md) | assumed |
 | [Unanswered tasks filled a live root](mcp/abandoned-tasks-fill-root.md) | fixed |
 | [A task's question held a suspension](mcp/asking-task-holds-suspension.md) | fixed |
 | [A confirmation made a tool pay after an acknowledged suspension](mcp/confirmation-passes-acknowledged-suspension.md) | fixed |
@@ -513,7 +513,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A refused `service add` used up the service's name](operating/refused-service-add-burns-name.md) | fixed in part |
 | [Replacing a running sink stranded its proxied calls](operating/replace-strands-proxied-calls.md) | fixed in part |
 | [A revoked API key started an epoch, and got its token](operating/revoked-key-gets-new-root.md) | fixed in part |
-| [A copy that no offline move has marked passed for the original](operating/unmarked-copy-acts-on-original.md) | fixed in part |
+| [A copy that no offline move has marked passed for the original](operating/unmarked-copy-acts-on-original.md) | assumed |
 | [The advice for a repeated `--claim` widened a trust](operating/advice-on-two-groups-widens-trust.md) | fixed |
 | [`permit amend --from DIR` amended the effects of carriers outside the incident](operating/amend-from-directory-takes-strangers.md) | fixed |
 | [`permit amend` ignored a second column of outcomes](operating/amend-ignores-second-outcome-column.md) | fixed |
@@ -880,13 +880,13 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [During the upgrade, another cluster's disk of 0.4.0 still joined](replication/foreign-disk-joins-in-the-upgrade.md) | fixed in part |
 | [Another cluster's log with one entry more led, if the whole group restarted in the upgrade](replication/foreign-disk-leads-after-restart.md) | fixed in part |
 | [A clean stop ends calls at other nodes as unknown](replication/handover-loses-answers.md) | fixed in part |
-| [After a loss of power, an old `last-batch` hid the loss of two logs' ends](replication/last-batch-hides-lost-ends.md) | fixed in part |
 | [A node that returns to its address after an offline move does not rejoin](replication/node-that-moves-back-is-not-dialled.md) | fixed in part |
 | [A node that crashes while another is down waits for it](replication/second-crash-waits-for-a-person.md) | fixed in part |
 | [Two logs that had lost their ends followed a member that lagged](replication/short-logs-follow-lagging-member.md) | fixed in part |
 | [A node behind a slow link never caught up](replication/slow-link-snapshots.md) | fixed in part |
 | [A node needs more memory to start than to serve](replication/start-exceeds-memory-limit.md) | fixed in part |
 | [A bad sector in the log keeps a node from starting](replication/unreadable-log-stops-start.md) | fixed in part |
+| [After a loss of power, an old `last-batch` hid the loss of two logs' ends](replication/last-batch-hides-lost-ends.md) | assumed |
 | [After an accepted loss, a forgotten root could not be revoked](replication/accepted-loss-leaves-root-unrevocable.md) | fixed |
 | [After an accepted loss, two carriers had one id](replication/accepted-loss-reuses-carrier-id.md) | fixed |
 | [After an accepted loss, new revokes never reached the sinks](replication/accepted-loss-skips-cuts.md) | fixed |

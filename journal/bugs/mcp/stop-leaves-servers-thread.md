@@ -1,6 +1,6 @@
 # A server's thread went on after its carrier's stop
 
-Status: fixed in part.
+Status: assumed. A part was fixed, and the promises leave out the rest.
 
 It was a known limit, which a tester of the connectors reproduced. A tool answered and left a thread that wrote. Its carrier was stopped, and the thread went on for as long as a sibling lived.
 
@@ -16,3 +16,6 @@ A permit for each carrier that lasts as long as the process would close the firs
 which [an earlier case](missing-resource-holds-revoke.md) forbids.
 
 **Test.** test/cases/connectors/stop-leaves-servers-thread.py. It first allowed the kill one second, and now allows the time in which the same gateway ends three other processes. What is open has stop-is-acknowledged-beside-servers-thread.py.
+
+**Why the rest is assumed.** Only the end of a process proves that none of its threads runs. To wait for that would make every revoke and seal need the gateway, and every stop wait for its siblings.
+The promises already assume that a result ends a tool's work. The late kill stays, and gets no further patch.

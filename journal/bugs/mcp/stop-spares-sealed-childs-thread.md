@@ -1,6 +1,6 @@
 # A sealed sub-agent's thread goes on after the stop of its parent
 
-Status: open.
+Status: assumed, as for [any thread that a tool leaves](stop-leaves-servers-thread.md).
 
 **Found by** a tester of the MCP gateway. A sub-agent's tool left a thread in a stdio server. The sub-agent finished and was sealed, as happens in a long-lived root. Its parent was then stopped, and the thread still wrote 10 s after the acknowledgement. Without the seal, the same stop ends it. The guide says that the stop of a carrier that has called a tool ends the process.
 

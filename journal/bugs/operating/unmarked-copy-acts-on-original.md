@@ -1,6 +1,6 @@
 # A copy that no offline move has marked passed for the original
 
-Status: fixed in part.
+Status: assumed. A part was fixed, and the promises leave out the rest.
 
 **Found by** reading, while [the other bugs of copies](copy-acknowledges-originals-revoke.md) were fixed. A drill on a copy that 0.6.0 had moved revoked the original's root.
 

@@ -1,6 +1,6 @@
 # After a loss of power, an old `last-batch` hid the loss of two logs' ends
 
-Status: fixed in part.
+Status: assumed. A part was fixed, and the promises leave out the rest.
 
 **Found by** a reader of [an earlier entry](short-logs-follow-lagging-member.md). If two logs lose synced batches in a loss of power, and the third member lags, the group should stop. It went on without confirmed entries.
 
