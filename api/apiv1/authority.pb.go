@@ -2202,8 +2202,10 @@ type Root struct {
 	IncidentId string `protobuf:"bytes,260,opt,name=incident_id,json=incidentId,proto3" json:"incident_id,omitempty"`
 	// Only from GetRoot, while the epoch is live: the ids of the carriers that it has stopped.
 	StoppedCarriers []string `protobuf:"bytes,400,rep,name=stopped_carriers,json=stoppedCarriers,proto3" json:"stopped_carriers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only from GetRoot, while the epoch is live: how many carriers are sealed, and so no longer in its manifest.
+	SealedCarriers uint32 `protobuf:"varint,870,opt,name=sealed_carriers,json=sealedCarriers,proto3" json:"sealed_carriers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Root) Reset() {
@@ -2311,6 +2313,13 @@ func (x *Root) GetStoppedCarriers() []string {
 		return x.StoppedCarriers
 	}
 	return nil
+}
+
+func (x *Root) GetSealedCarriers() uint32 {
+	if x != nil {
+		return x.SealedCarriers
+	}
+	return 0
 }
 
 type ListRootsRequest struct {
@@ -2837,7 +2846,7 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\fmissing_rows\x18\xc8\x01 \x03(\tR\vmissingRows\x12 \n" +
 	"\vknown_until\x18\xc9\x01 \x01(\tR\n" +
 	"knownUntil\x12\x19\n" +
-	"\aamended\x18\x84\x02 \x03(\tR\aamended\"\xb4\x03\n" +
+	"\aamended\x18\x84\x02 \x03(\tR\aamended\"\xde\x03\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
@@ -2854,7 +2863,8 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"expires_at\x18e \x01(\tR\texpiresAt\x12 \n" +
 	"\vincident_id\x18\x84\x02 \x01(\tR\n" +
 	"incidentId\x12*\n" +
-	"\x10stopped_carriers\x18\x90\x03 \x03(\tR\x0fstoppedCarriers\x1a9\n" +
+	"\x10stopped_carriers\x18\x90\x03 \x03(\tR\x0fstoppedCarriers\x12(\n" +
+	"\x0fsealed_carriers\x18\xe6\x06 \x01(\rR\x0esealedCarriers\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbc\x03\n" +

@@ -178,6 +178,9 @@ func newRootShowCommand(cluster *clusterFlags, output *outputFlags) *cobra.Comma
 			facts.row("services", root.Services)
 			facts.row("labels", selector.Spell(root.Labels))
 			facts.row("carriers", state.GetCarriers())
+			if root.SealedCarriers > 0 {
+				facts.row("sealed", fmt.Sprintf("%d more, which have ended", root.SealedCarriers))
+			}
 			if root.ExpiresAt != "" {
 				facts.row("expires", root.ExpiresAt)
 			}

@@ -69,6 +69,8 @@ func aRootWithMoreJobsThanRoom(s *shift) {
 		s.Fatalf("the root has forgotten whom it stopped: %v (%v)", got, err)
 	}
 
+	s.run("root", "show", "team").ends(0, `sealed +\d+ more, which have ended`)
+
 	s.run("revoke", "team", "--reason", "done", "--yes", "--out", "out").ends(0)
 	s.write("rows", s.run("ledger", "export", "team").ends(0))
 	file := s.files("out/*.dsse.json", 1)[0]

@@ -72,6 +72,7 @@ Exit status: 0 if all have stopped; 3 if effects may still land; 1 otherwise.`,
 	}
 	flags := addPauseFlags(command)
 	why := command.Flags().String("reason", "", "why; it goes into the audit log (required)")
+	command.Flags().BoolP("yes", "y", false, "accepted as for revoke; a suspension never asks")
 	command.RunE = func(command *cobra.Command, ids []string) error {
 		if err := limits.Text("--reason", *why, limits.Reason); err != nil {
 			return err

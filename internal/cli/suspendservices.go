@@ -75,6 +75,9 @@ func (f *pauseFlags) resumeServices(command *cobra.Command, ids []string, owner 
 	if err != nil {
 		return err
 	}
+	soon, cancel := context.WithTimeout(command.Context(), callTimeout)
+	defer cancel()
+	before, unknown := c.ListServiceSuspensions(soon, &apiv1.ListServiceSuspensionsRequest{})
 	left, err := c.ResumeServices(command.Context(), &apiv1.ResumeServicesRequest{
 		Services: f.services, All: f.all, SuspendedBy: owner, WaitMs: f.waitMs,
 	})
@@ -82,10 +85,33 @@ func (f *pauseFlags) resumeServices(command *cobra.Command, ids []string, owner 
 		return notAcknowledged(err)
 	}
 	return f.output.print(command, left, func(w io.Writer) error {
-		say(w, "Resumed %s.", cmp.Or(strings.Join(f.services, ", "), "the fleet"))
+		f.sayResumed(w, before.GetSuspensions(), unknown == nil)
 		saySuspended(w, left.Suspensions)
 		return nil
 	})
+}
+
+// sayResumed says "Resumed" only of what was seen to be suspended, since that is read as proof that it was paused.
+func (f *pauseFlags) sayResumed(w io.Writer, before []*apiv1.ServiceSuspension, isKnown bool) {
+	services := f.services
+	if f.all {
+		services = []string{""}
+	}
+	var resumed []string
+	for _, service := range services {
+		name := cmp.Or(service, "the fleet")
+		switch {
+		case slices.ContainsFunc(before, func(s *apiv1.ServiceSuspension) bool { return s.Service == service }):
+			resumed = append(resumed, name)
+		case isKnown:
+			say(w, "There was no suspension of %s to end.", name)
+		default:
+			say(w, "No suspension of %s stands now. It is not known whether there was one.", name)
+		}
+	}
+	if len(resumed) > 0 {
+		say(w, "Resumed %s.", strings.Join(resumed, ", "))
+	}
 }
 
 func saySuspended(w io.Writer, standing []*apiv1.ServiceSuspension) {

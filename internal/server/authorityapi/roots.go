@@ -147,6 +147,7 @@ func (a *Server) GetRoot(ctx context.Context, r *apiv1.RootEpoch) (*apiv1.Root, 
 	}
 	root.IncidentId = incidentOf(root.Revocation)
 	if detail.Cut == nil {
+		root.SealedCarriers = detail.Sealed.GetThrough() - uint32(len(detail.Sealed.GetListed()))
 		var stopped []ident.Carrier
 		for _, stop := range detail.Stops { // Only these still have the stopped carriers that have been sealed.
 			stopped = slices.AppendSeq(stopped, stop.Carriers.All())

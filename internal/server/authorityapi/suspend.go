@@ -169,6 +169,11 @@ func (a *Server) Resume(ctx context.Context, r *apiv1.ResumeRequest) (*apiv1.Res
 	for i, c := range changes {
 		endedSome = endedSome || numbers[i] != 0 && !c.notResumed
 	}
+	isAnothers := func(s *apiv1.Suspension) bool { return s.Number == r.Suspension && s.SuspendedBy != actor }
+	if limit := a.reachOf(ctx); limit != nil && r.Suspension != 0 &&
+		slices.ContainsFunc(revocation.Suspensions(changes[0].Revocation), isAnothers) {
+		return nil, limit.refuse("ending another key's suspension")
+	}
 	return concludeResume(changes, endedSome)
 }
 

@@ -98,6 +98,11 @@ func TestOpenPagesStayCurrent(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Isolate: true}), "current.test.js")
 }
 
+func TestPagesSayWhatAnOperatorWouldMiss(t *testing.T) {
+	spec := local.Spec{Services: services, Colocate: true, ManifestLimit: 10}
+	browse(t, localtest.Start(t, spec), "notices.test.js")
+}
+
 func TestBlocksAndLongLists(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "lists.test.js")
 }

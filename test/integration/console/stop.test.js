@@ -32,7 +32,7 @@ scenario("one carrier is revoked from its root's page, and its sibling runs on",
 
   await tab.openRoot("team");
   await tab.page.getByRole("row", { name: /helper.*revoked/ }).waitFor();
-  await tab.page.getByRole("row", { name: /sibling.*live/ }).waitFor();
+  await tab.page.getByRole("row", { name: /sibling.*not revoked.*finished/ }).waitFor();
   await revoke("team");
   await tab.sees("Quiescent.");
   await tab.page.getByRole("row", { name: /looper.*stopped earlier/ }).waitFor();

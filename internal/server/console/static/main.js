@@ -14,7 +14,7 @@ import { servicesPage, suspendedBanner } from "./services.js";
 import { signInPage } from "./signin.js";
 import { stopPage } from "./stop.js";
 import { topPage } from "./top.js";
-import { button, empty, failure, named } from "./widgets.js";
+import { button, empty, failure, named, notice } from "./widgets.js";
 
 /** @typedef {(page: HTMLElement, signal: AbortSignal, query: URLSearchParams) => Promise<void>} Page */
 
@@ -78,6 +78,9 @@ async function route(refusal) {
       return route(error);
     }
     for (const loading of page.querySelectorAll(".loading")) loading.remove();
+    if (error instanceof Error && hasReason(error, "FORBIDDEN")) {
+      return page.prepend(notice("calm", "This key may not see this page.", el("p", {}, error.message)));
+    }
     page.prepend(
       failure(
         "This page could not be loaded.",

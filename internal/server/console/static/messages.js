@@ -30,7 +30,7 @@
  * @typedef {{labels: Record<string, string>, blockedBy: string, reason: string, blockedAt: string,
  *   revision: string}} Block
  * @typedef {RootEpoch & {services: string[], labels: Record<string, string>, issuer: string, createdAt: string,
- *   revocation: Revocation, expiresAt: string, incidentId: string}} Root
+ *   revocation: Revocation, expiresAt: string, incidentId: string, sealedCarriers: number}} Root
  * @typedef {{contains: string, issuer: string, labels: Record<string, string>, states: string[]}} RootFilter
  * @typedef {RootEpoch & {attemptId: string, service: string, carrier: string, key: string, operation: string,
  *   ageMs: string, fenced: boolean, overdue: boolean}} Permit

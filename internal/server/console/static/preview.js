@@ -11,6 +11,7 @@ import { total } from "./survivors.js";
 import { card, facts, failure, field, form, labelChips, named, notice } from "./widgets.js";
 
 const EPOCHS_PER_CALL = 5000;
+const BLOCK_IN_DOUBT = "The roots in the preview are cut, but the block is not confirmed. Try again.";
 
 /** Splits epochs into the lists that calls take. @param {RootEpoch[]} epochs */
 export const inParts = (epochs) =>
@@ -45,10 +46,11 @@ function previewFacts(live, query, shared) {
 
 /**
  * Resolves with the reason, once the user has confirmed, every epoch is cut, and any block stands or is refused.
- * @param {HTMLElement} summary @param {Revocation[]} live @param {URLSearchParams} query @param {AbortSignal} signal
+ * @param {HTMLElement} summary @param {Revocation[]} live @param {URLSearchParams} query
+ * @param {EventTarget} news gets "cut" whenever none of the epochs is seen to be live @param {AbortSignal} signal
  * @returns {Promise<string>}
  */
-export function confirmAndCut(summary, live, query, signal) {
+export function confirmAndCut(summary, live, query, news, signal) {
   const reason = el("input", {
     required: true,
     pattern: ".*\\S.*",
@@ -86,12 +88,21 @@ export function confirmAndCut(summary, live, query, signal) {
   arm();
   // A later refusal does not undo what an unanswered attempt may have cut.
   let uncertain = false;
+  /** The reason of the last attempt, while it is not known whether that cut the roots. @type {string | undefined} */
+  let unanswered;
   return new Promise((resolve) => {
+    news.addEventListener("cut", () => {
+      if (unanswered === undefined) return;
+      if (block.checked) fill(problem, notice("bad", BLOCK_IN_DOUBT));
+      else resolve(unanswered);
+      unanswered = undefined;
+    });
     async function revoke() {
       submit.disabled = typed.disabled = true;
+      unanswered = undefined;
       let allCut = false;
+      const given = redact(reason.value);
       try {
-        const given = redact(reason.value);
         // A block waits for every shard, which the cuts must not.
         if (live.length > 0) await cut(live, given, signal);
         allCut = true;
@@ -107,15 +118,8 @@ export function confirmAndCut(summary, live, query, signal) {
         const title = uncertain
           ? "The revoke is not confirmed: these roots may or may not be live. It is safe to revoke again."
           : "Nothing was revoked.";
-        fill(
-          problem,
-          failure(
-            allCut && uncertain
-              ? "The roots in the preview are cut, but the block is not confirmed. Try again."
-              : title,
-            error,
-          ),
-        );
+        fill(problem, failure(allCut && uncertain ? BLOCK_IN_DOUBT : title, error));
+        if (uncertain && !allCut) unanswered = given;
         submit.disabled = typed.disabled = false;
       }
     }

@@ -65,6 +65,26 @@ const leftOutNotices = ({ undecided = 0, notRevocable = 0 }) => [
     ),
 ];
 
+/** No revoke waits for this notice. @param {AbortSignal} signal */
+function limitNotice(signal) {
+  const slot = el("div", "slot");
+  call("Cluster/GetNodeStatus", {}, signal).then(
+    ({ callerSeesOnly: issuers }) =>
+      issuers.length > 0 &&
+      fill(
+        slot,
+        notice(
+          "caution",
+          "This key revokes only the roots of:",
+          named(issuers.join(", ")),
+          ". Others that match run on.",
+        ),
+      ),
+    () => undefined,
+  );
+  return slot;
+}
+
 /**
  * The epochs that the address names, or the unfinished ones that it matches and that the key may revoke.
  * @param {URLSearchParams} query @param {AbortSignal} signal @returns {Promise<Revocation[] & LeftOut>}
@@ -114,7 +134,7 @@ export async function revokePage(page, signal, query) {
   }
   const unfinished = await load(page, signal, () => chosen(query, signal));
   const [leftOut, blocked] = [el("div", "stack slot", leftOutNotices(unfinished)), el("div", "slot")];
-  stage.before(leftOut);
+  stage.before(query.has("root") ? "" : limitNotice(signal), leftOut);
   const live = unfinished.filter(isLive);
   const finding = ended(query, unfinished, signal);
   const earlier = live.length > 0 ? [] : await finding;
@@ -144,6 +164,7 @@ export async function revokePage(page, signal, query) {
   const unsettled = new AbortController();
   if (!query.has("root")) watchLater(later, query, unfinished, AbortSignal.any([signal, unsettled.signal]));
   let previewing = true;
+  const news = new EventTarget();
   /** The question keeps its count, so that nobody confirms another one than they read. */
   async function refreshPreview(isFirst = false) {
     const now = isFirst ? unfinished : await look(unfinished, signal);
@@ -154,6 +175,7 @@ export async function revokePage(page, signal, query) {
     showRoots([...now.map((r) => asReported(r, report)), ...earlier]);
     const gone = live.length - now.filter(isLive).length;
     refill(concluded, gone > 0 && notice("caution", `No longer live since this preview: ${count(gone, "root")}.`));
+    if (gone === live.length) news.dispatchEvent(new Event("cut"));
   }
   if (live.length > 0) {
     let rounds = 0;
@@ -164,7 +186,7 @@ export async function revokePage(page, signal, query) {
   }
   const pastShown = live.length > 0 && earlierCard(finding, signal).then((shown) => fill(past, shown));
   if (asks && labels && live.length === 0) fill(verdict, await similarNotice(labels, signal));
-  const reason = asks ? await confirmAndCut(summary, live, query, signal) : undefined;
+  const reason = asks ? await confirmAndCut(summary, live, query, news, signal) : undefined;
   previewing = false;
   fill(concluded);
   ticked.clear();

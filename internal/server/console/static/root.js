@@ -6,7 +6,7 @@ import { activityView } from "./activity.js";
 import { call, hasReason, session } from "./api.js";
 import { certificateView } from "./certificate.js";
 import { el, fill, refill } from "./dom.js";
-import { time } from "./format.js";
+import { number, time } from "./format.js";
 import { address, epochParameters, readEpochs } from "./links.js";
 import { isSealed, manifestReader } from "./manifest.js";
 import { isFinal, progressView } from "./progress.js";
@@ -84,8 +84,8 @@ export async function rootPage(page, signal, query) {
     const sealed =
       carrier !== "" && !found && isSealed(carrier, wanted, await call("Authority/ListCarriers", wanted, signal));
     const shared = report.shared.find(({ id }) => id === carrier);
-    const runs = carriers.some(({ id, stop }) => id === carrier && (!stop || shared?.keeper));
-    offerStop(live && session.mayRevoke() && runs);
+    const runs = live && carriers.some(({ id, stop }) => id === carrier && !stop);
+    offerStop(session.mayRevoke() && (runs || Boolean(shared?.keeper)));
     refill(search, carrier && carrierNotice(wanted, carrier, found, sealed), shared && sharedNotice(shared));
     const activity = live && (await activityOf(wanted, found ? carrier : "", signal));
     const all = shared ? await activityEverywhere(shared, signal) : activity;
@@ -183,7 +183,7 @@ function newerEpoch(newest) {
 }
 
 /** @param {Root} root */
-function rootFacts({ issuer, createdAt, services, labels, revocation, expiresAt, incidentId }) {
+function rootFacts({ issuer, createdAt, services, labels, revocation, expiresAt, incidentId, sealedCarriers }) {
   /** @param {string} when @param {string} who */
   const deed = (when, who) => [time(when), el("div", "muted", "by ", named(who))];
   /** @type {[string, Child | Child[]][]} */
@@ -192,6 +192,12 @@ function rootFacts({ issuer, createdAt, services, labels, revocation, expiresAt,
     ["Labels", Object.keys(labels).length > 0 ? labelChips(labels) : muted("none")],
     ["Created", deed(createdAt, issuer)],
   ];
+  if (sealedCarriers > 0) {
+    entries.push([
+      "Carriers",
+      `${number(revocation.carriers)} listed; ${number(sealedCarriers)} more have ended and are sealed`,
+    ]);
+  }
   if (expiresAt) entries.push(["Expires", [time(expiresAt), el("div", "muted", "unless it is renewed")]]);
   for (const { suspendedAt, suspendedBy, reason } of suspensionsOf(revocation)) {
     entries.push(

@@ -1,8 +1,9 @@
 // Revokes one carrier and its descendants, and says of such a stop what it covers.
 
 /** @import {Revocation, RootEpoch} from "./messages.js" */
-import { ApiError, call, hasReason } from "./api.js";
+import { ApiError, call, hasReason, redact, session } from "./api.js";
 import { el, fill, refill } from "./dom.js";
+import { familyReporter } from "./family.js";
 import { count } from "./format.js";
 import { address, epochParameters, go, readEpochs } from "./links.js";
 import { progressView, rootsListing } from "./progress.js";
@@ -39,16 +40,18 @@ export async function stopPage(page, signal, query) {
   const request = { roots: readEpochs(query), carrier: query.get("carrier") ?? "" };
   const body = el("div", "stack", el("p", "loading", "Loading…"));
   const [progress, showCuts, update] = [progressView(), rootsListing(), onChange()];
+  const narrow = familyReporter(request.carrier, signal);
   fill(page, heading(["Stop of ", named(request.carrier)]), body);
   await watch(page, signal, REFRESH_MS, async () => {
     const report = remember(await call("Authority/GetStopReport", request, signal));
     const cuts = report.revocations;
     if (cuts.some(({ state }) => state === "live")) throw new Error("The address names a live root, and not a stop.");
-    await update(report, () =>
+    const own = await narrow(report);
+    await update([report, own], () =>
       refill(
         body,
         notice("calm", "This is the stop of one carrier, and no root's revoke.", "It covers:", extents(cuts)),
-        progress(cuts, report),
+        progress(own.revocations, own),
         card("Certificates", showCuts(cuts)),
       ),
     );
@@ -64,6 +67,10 @@ const pageOf = (carrier, cuts) =>
   cuts.length === 1 && cuts[0]?.stop
     ? address("root", epochParameters(cuts))
     : address("stop", [["carrier", carrier], ...epochParameters(cuts)]);
+
+/** A stop under a root that had finished or expired goes into the audit log. @param {Revocation} cut @param {string} given */
+const recordsReason = ({ revokedBy, reason }, given) =>
+  (revokedBy === session.name() && reason === given) || revokedBy === "(itself)" || revokedBy === "(expiry)";
 
 /** Returns the epochs whose authority the cuts withdraw. @param {Revocation[]} cuts @returns {RootEpoch[]} */
 const epochsBehind = (cuts) => cuts.map((cut) => cut.stop ?? cut).map(({ root, epoch }) => ({ root, epoch }));
@@ -119,7 +126,16 @@ export function stopControls(slot, carrier, signal) {
       }
       if (!hasReason(error, "PENDING", "FORCED")) throw error;
     }
-    go(pageOf(carrier, await look()));
+    const cuts = await look();
+    if (cuts.some((cut) => recordsReason(cut, redact(why.value.trim())))) return go(pageOf(carrier, cuts));
+    fill(
+      controls,
+      el("div", "actions", el("a", { className: "button", href: pageOf(carrier, cuts) }, "Open the stop")),
+    );
+    fill(
+      problem,
+      notice("caution", "It was stopped already.", "Only the first reason is kept, so yours is not recorded."),
+    );
   }
 
   /** @param {RootEpoch[]} shown */

@@ -23,27 +23,28 @@ function holdNotice({ state }, report) {
   return notice(state === "forced" ? "bad" : "waiting", "Suspended, but effects may still land.", details);
 }
 
-/** @param {boolean} stillSuspended */
-const endedElsewhereNotice = (stillSuspended) =>
+/** Says where the root's effects are refused all the same, or is empty. @param {string[]} services the root's @param {AbortSignal} signal */
+async function stillRefused(services, signal) {
+  const { suspended } = (await call("Cluster/GetMap", {}, signal)).map;
+  const held = suspended?.all ? ["all services"] : services.filter((name) => suspended?.services.includes(name));
+  return held.length > 0 ? `Its effects are still refused at ${held.join(", ")}, by a suspension for every root.` : "";
+}
+
+/** @param {string} hindrance what keeps the root from running, if anything does */
+const endedElsewhereNotice = (hindrance) =>
   notice(
     "bad",
     "Your suspension was ended, and not from this page.",
-    stillSuspended ? "Another key's still stands. " : "The root is running again. ",
-    "An auditor sees who ended it with:",
+    hindrance || "The root is running again.",
+    " An auditor sees who ended it with:",
     el("code", "command", "rootfence audit --action resume"),
   );
 
-/** @param {string[]} services the root's @param {AbortSignal} signal */
-async function resumedNotice(services, signal) {
-  const { suspended } = (await call("Cluster/GetMap", {}, signal)).map;
-  const held = suspended?.all ? ["all services"] : services.filter((name) => suspended?.services.includes(name));
-  if (held.length === 0) return notice("good", "Resumed. The same tokens work again.");
-  return notice(
-    "caution",
-    "This root's suspension has ended.",
-    `Its effects are still refused at ${held.join(", ")}, by a suspension for every root.`,
-  );
-}
+/** @param {string} hindrance */
+const resumedNotice = (hindrance) =>
+  hindrance
+    ? notice("caution", "This root's suspension has ended.", hindrance)
+    : notice("good", "Resumed. The same tokens work again.");
 
 /** The controls are drawn again only when a suspension changes, so a reason that is being typed stays. @param {AbortSignal} signal */
 export function suspensionView(signal) {
@@ -56,6 +57,7 @@ export function suspensionView(signal) {
   let own = "none";
   /** The number that this page has last asked to end. */
   let endedHere = 0;
+  let endedElsewhere = false;
   const [ended, why] = [el("div", "slot"), el("input", { required: true, pattern: ".*\\S.*", maxLength: 256 })];
   /** The refreshes that may still show how things stood before the last answer. */
   let oldRefreshes = Infinity;
@@ -132,16 +134,16 @@ export function suspensionView(signal) {
       const ends = standing.map((s) => resumeButton(roots, s));
       const mine = standing.find(({ suspendedBy }) => suspendedBy === session.name());
       const wasEnded = own !== "none" && own !== endedHere;
-      if (mine || state !== "live") fill(ended);
-      else if (wasEnded || ended.hasChildNodes()) fill(ended, endedElsewhereNotice(standing.length > 0));
+      endedElsewhere = !mine && state === "live" && (wasEnded || endedElsewhere);
       own = mine?.number ?? "none";
       if (mine) why.value = "";
       const offered = [ends.length > 0 && el("div", "actions", ends), !mine && suspendForm(roots)];
       fill(controls, state === "live" && session.mayRevoke() && card("Suspension", offered));
       fill(outcome);
     }
-    const running = resumed && now === "" && (await resumedNotice(services, signal));
-    refill(hold, suspension ? holdNotice(suspension, report) : running);
+    const refused = now === "" && (resumed || endedElsewhere) ? await stillRefused(services, signal) : "";
+    refill(hold, suspension ? holdNotice(suspension, report) : resumed && now === "" && resumedNotice(refused));
+    refill(ended, endedElsewhere && endedElsewhereNotice(suspension ? "Another key's still stands." : refused));
   }
   return { elements: [hold, controls, outcome, ended], show };
 }

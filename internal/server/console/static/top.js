@@ -13,6 +13,7 @@ const MAX_HELD_ROWS = 100;
 const MEASURES = ["Effects", "Refusals", "Calls a second"];
 
 /** @typedef {{service: string, by: string}} View */
+/** @typedef {Omit<Top, "unreachable">} Rows the rows of each card, in the order in which they are shown */
 
 /** @param {View} view */
 const addressOf = ({ service, by }) =>
@@ -37,22 +38,33 @@ export async function topPage(page, signal, query) {
     lists,
   );
   refill(lists, el("p", "loading", "Counting…"));
-  /** @type {Traffic[]} */
-  let shown = [];
-  await watch(page, signal, REFRESH_MS, async () => {
-    const top = await call("Authority/GetTop", view, signal);
-    // The roots keep their places while one is aimed at, so that a link never turns into another root's.
-    const held = lists.querySelector('[aria-label="Roots"]:is(:hover, :focus-within)') ? shown : [];
-    shown = [...new Map([...held, ...top.roots].map((r) => [`${r.root}/${r.epoch}`, r])).values()].slice(
+  /** @type {Rows} */
+  let shown = { roots: [], carriers: [], services: [] };
+  /** Rows keep their places while one is aimed at, so that a link never turns into another's. @param {string} title @param {Traffic[]} before @param {Traffic[]} now */
+  function placed(title, before, now) {
+    const held = lists.querySelector(`[aria-label="${title}"]:is(:hover, :focus-within)`) ? before : [];
+    return [...new Map([...held, ...now].map((traffic) => [keyOf(traffic, title), traffic])).values()].slice(
       0,
       MAX_HELD_ROWS,
     );
+  }
+  await watch(page, signal, REFRESH_MS, async () => {
+    const top = await call("Authority/GetTop", view, signal);
+    shown = {
+      roots: placed("Roots", shown.roots, top.roots),
+      carriers: placed("Carriers", shown.carriers, top.carriers),
+      services: placed("Services", shown.services, top.services),
+    };
     refill(lists, cards(top, shown, view));
     return false;
   });
 }
 
-/** @param {Top} top @param {Traffic[]} shown the roots, in the order of their rows @param {View} view */
+/** @param {Traffic} traffic @param {string} title of its card */
+const keyOf = ({ root, epoch, carrier, services }, title) =>
+  title === "Services" ? services.join() : JSON.stringify([root, epoch, carrier]);
+
+/** @param {Top} top @param {Rows} shown @param {View} view */
 function cards({ services, roots, carriers, unreachable }, shown, view) {
   const missing = el(
     "div",
@@ -61,20 +73,26 @@ function cards({ services, roots, carriers, unreachable }, shown, view) {
       notice("bad", `No counts came from ${unreachable.join(", ")}.`, "The calls that were served there are missing."),
   );
   if (services.length === 0) return [missing, empty("No calls", "No effect or refusal is in the nodes' samples.")];
-  const rootRows = shown.map((traffic) => rootRow(traffic, roots.includes(traffic)));
-  const unsorted =
-    shown.some((traffic, i) => traffic !== roots[i]) &&
-    el("div", "footer", muted("These rows keep their places while the pointer or the focus is on them."));
-  const serviceRows = services.map((traffic) => {
+  /** @type {typeof rootRow} */
+  function serviceRow(traffic, isCurrent) {
     const [service = ""] = traffic.services;
-    return row(el("a", { href: addressOf({ ...view, service }) }, named(service)), ...measures(traffic));
-  });
+    return row(el("a", { href: addressOf({ ...view, service }) }, named(service)), ...measures(traffic, isCurrent));
+  }
   return [
     missing,
-    card("Roots", table(["Root", ...MEASURES, "State"], rootRows), unsorted),
-    card("Carriers", table(["Carrier", ...MEASURES, "Services"], carriers.map(carrierRow))),
-    card("Services", table(["Service", ...MEASURES], serviceRows)),
+    ranking("Roots", ["Root", ...MEASURES, "State"], shown.roots, roots, rootRow),
+    ranking("Carriers", ["Carrier", ...MEASURES, "Services"], shown.carriers, carriers, carrierRow),
+    ranking("Services", ["Service", ...MEASURES], shown.services, services, serviceRow),
   ];
+}
+
+/** @param {string} title @param {string[]} headers @param {Traffic[]} shown @param {Traffic[]} newest @param {typeof rootRow} draw */
+function ranking(title, headers, shown, newest, draw) {
+  const rows = shown.map((traffic) => draw(traffic, newest.includes(traffic)));
+  const unsorted =
+    shown.some((traffic, i) => traffic !== newest[i]) &&
+    el("div", "footer", muted("These rows keep their places while the pointer or the focus is on them."));
+  return card(title, table(headers, rows), unsorted);
 }
 
 /** @param {Traffic} traffic @param {boolean} isCurrent it is in the newest answer */
@@ -83,21 +101,22 @@ function rootRow(traffic, isCurrent) {
   const step = (page, text) => [" ", el("a", { href: address(page, epochParameters([traffic])) }, text)];
   const [live, suspended] = [traffic.state === "live", traffic.state === "suspended"];
   const steps = [live && step("root", "Suspend…"), (live || suspended) && step("revoke", "Revoke…")].flat();
-  return row(rootLink(traffic), ...(isCurrent ? measures(traffic) : MEASURES.map(() => "")), [
+  return row(rootLink(traffic), ...measures(traffic, isCurrent), [
     isCurrent ? traffic.state || muted("unknown") : "unlisted",
     ...(session.mayRevoke() ? steps : []),
   ]);
 }
 
-/** @param {Traffic} traffic */
-function carrierRow(traffic) {
+/** @type {typeof rootRow} */
+function carrierRow(traffic, isCurrent) {
   const href = address("root", [...epochParameters([traffic]), ["carrier", traffic.carrier]]);
   const who = [el("a", { href }, named(traffic.carrier)), " ", named(traffic.name)];
-  return row(who, ...measures(traffic), named(traffic.services.join(", ")));
+  return row(who, ...measures(traffic, isCurrent), named(traffic.services.join(", ")));
 }
 
-/** @param {Traffic} traffic */
-function measures(traffic) {
+/** @param {Traffic} traffic @param {boolean} isCurrent */
+function measures(traffic, isCurrent) {
+  if (!isCurrent) return MEASURES.map(() => "");
   const reasons = Object.entries(traffic.reasons).sort(([, a], [, b]) => b - a);
   const refusals = [number(Math.round(traffic.refusals)), " ", muted(reasons.map(([reason]) => reason).join(", "))];
   return [number(Math.round(traffic.effects)), refusals, rates(traffic)];

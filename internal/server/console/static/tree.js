@@ -182,7 +182,9 @@ class Tree {
 }
 
 /** A carrier is plainly "revoked" only once it is known that nothing of it can land. @param {Carrier} carrier */
-function liveBadges({ id, stop, stopState, shared }) {
+function liveBadges({ id, stop, stopState, shared, finished }) {
+  // A finish fences nothing.
+  if (!stop && finished) return [muted(shared ? "shared, not revoked " : "not revoked ")];
   if (!stop) return [badge("calm", shared ? "live, shared" : "live")];
   if (shared && !isCutEverywhere(id)) {
     const keeper = keeperOf(id);

@@ -21,28 +21,34 @@ export async function watch(page, signal, intervalMs, refresh) {
   const blank = content();
   let loaded = false;
   let shows = new Date();
+  let tookBefore = 0;
   // A first refresh that fails halfway may have drawn a part of the page.
   const title = () =>
     loaded || content() !== blank
       ? `This page is out of date: it shows ${time(shows.toISOString())}. Trying again.`
       : "Nothing could be loaded yet. Trying again.";
+  const warnOfSlowness = () => fill(warning, notice("bad", title(), "The node is slow to answer."));
   while (!signal.aborted) {
-    const began = performance.now();
-    const late = setTimeout(() => fill(warning, notice("bad", title(), "The node is slow to answer.")), LATE_MS);
+    const [began, asked] = [performance.now(), new Date()];
+    const late = setTimeout(warnOfSlowness, LATE_MS);
     try {
       const finished = await refresh();
       fill(warning);
       if (finished) return;
       loaded = true;
-      shows = new Date();
+      shows = asked;
     } catch (error) {
       if (!isPassing(error)) throw error;
       fill(warning, failure(title(), error));
     } finally {
       clearTimeout(late);
     }
-    // Resting at least as long as the refresh took keeps a large one from occupying the node.
-    await new Promise((resume) => setTimeout(resume, Math.max(intervalMs, performance.now() - began)));
+    // Resting as long as each refresh takes keeps large ones from occupying the node. A single slow one was a stall.
+    const took = performance.now() - began;
+    const rest = Math.max(intervalMs, Math.min(took, tookBefore));
+    tookBefore = took;
+    if (rest > intervalMs + LATE_MS && !warning.hasChildNodes()) warnOfSlowness();
+    await new Promise((resume) => setTimeout(resume, rest));
   }
 }
 
