@@ -120,6 +120,9 @@ One entry for each design decision: the problem, the options with their figures,
 - [On many machines](many-machines.md)
 - [A partition's leader decides ahead of its log](deciding-ahead.md)
 - [One queue and one deadline](one-queue.md)
+- [A token's MACs are made together, in the lanes of a vector](macs-in-lanes.md)
+- [Every spawn stays packed, and takes the one path](packed-spawns.md)
+- [One leader for all shards is cheaper, and is not kept](one-leader-for-all-shards.md)
 - [Frequent fences share the effects' rounds, and nodes share the machine](sharing-rounds.md)
 
 ## Services, agents and operators
@@ -194,6 +197,7 @@ One entry for each design decision: the problem, the options with their figures,
 
 ## Checking it
 
+- [The finished runs without a certificate had never been finished](finished-runs-without-a-certificate.md)
 - [The simulator, and what it found](simulator.md)
 - [How the drill judges a run](drill-checker.md)
 - [Mending the drill](mending-the-drill.md)
