@@ -205,6 +205,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [One table for all adapters](one-table-for-all-adapters.md)
 - [The independent check, and what it found](independent-check.md)
 - [Checks that follow the promises](checks-that-follow-the-promises.md)
+- [CI is one pool of jobs](ci-pool.md)
 - [A drill of a real fleet](a-drill-of-a-real-fleet.md)
 - [The real fleet through edges](the-real-fleet-through-edges.md)
 - [The real fleet under faults and overload](the-real-fleet-under-faults.md)

@@ -101,10 +101,10 @@ func (p *pool) note(r result) {
 func (p *pool) dropHopeless(ctx context.Context) {
 	for _, j := range slices.Clone(p.waiting) {
 		var err error
-		if at := slices.IndexFunc(j.needs, func(needed *job) bool { return p.failed[needed] }); at >= 0 {
-			err = fmt.Errorf("%w, since %s failed", errNotRun, j.needs[at].name)
-		} else if ctx.Err() != nil {
+		if ctx.Err() != nil {
 			err = fmt.Errorf("%w, since the run was interrupted", errNotRun)
+		} else if at := slices.IndexFunc(j.needs, func(needed *job) bool { return p.failed[needed] }); at >= 0 {
+			err = fmt.Errorf("%w, since %s did not pass", errNotRun, j.needs[at].name)
 		} else {
 			continue
 		}

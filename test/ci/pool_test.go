@@ -115,7 +115,7 @@ func TestAFailureStopsOnlyTheJobsThatNeedIt(t *testing.T) {
 	if tr.order() != "link later" || tr.err == nil {
 		t.Errorf("%q were run, and the run ended with %v", tr.order(), tr.err)
 	}
-	for _, want := range []string{"00:01 FAILED link", "1 jobs were not run, since link failed", "1 of 3 jobs passed"} {
+	for _, want := range []string{"00:01 FAILED link", "not run, since link did not pass", "1 of 3 jobs passed"} {
 		if !strings.Contains(tr.output.String(), want) {
 			t.Errorf("the output lacks %q:\n%s", want, &tr.output)
 		}
