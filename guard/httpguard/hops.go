@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
+	"github.com/rootfence/rootfence/internal/wire/onloop"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -61,6 +62,7 @@ func (x *exchange) do(effect guard.Effect) (*apiv1.CommitResponse, error) {
 		case redirects == maxRedirects:
 			return done, errRedirectLoop
 		}
+		onloop.Leave(x.relay.r.Context())
 		if x.hop, err = x.hopTo(x.movedTo); outbound.LacksNews(err) {
 			return done, errUncheckedHop
 		} else if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/spool"
+	"github.com/rootfence/rootfence/internal/wire/onloop"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -100,6 +101,7 @@ func (u *upload) checkToken() {
 	if u.stopWatching != nil {
 		return
 	}
+	onloop.Leave(u.r.Context())
 	u.stopWatching = func() {}
 	if err := u.guard.CheckToken(u.r.Context(), u.call.effect.Token); guard.IsFenced(err) {
 		u.evict(err)

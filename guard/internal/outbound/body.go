@@ -15,7 +15,8 @@ const MaxAnswer = 8 << 20
 type body struct {
 	upstream *Upstream
 	ctx      context.Context
-	conn     *conn
+	// conn is nil for an answer that a loop has read whole.
+	conn *conn
 	// stopWatching reports false if ctx has aborted the connection.
 	stopWatching func() bool
 	content      io.Reader
@@ -71,7 +72,7 @@ func (b *body) Read(p []byte) (n int, err error) {
 
 // Close may be called during a Read, which it ends.
 func (b *body) Close() error {
-	if b.closed.Swap(true) {
+	if b.closed.Swap(true) || b.conn == nil {
 		return nil
 	}
 	if b.stopWatching() && b.ended.Load() && !b.spent && b.wasSentWhole() {

@@ -27,7 +27,7 @@ const (
 // conn is one HTTP/1.1 connection. It has no goroutine of its own, and never resends a request.
 // See journal/cheap-proxied-calls.md.
 type conn struct {
-	socket net.Conn
+	socket *socket
 	// stream is socket, or TLS on it.
 	stream net.Conn
 	// proxy is set if requests go to a forward proxy, and not through a tunnel.
@@ -39,7 +39,11 @@ type conn struct {
 
 	idleSince time.Time
 	expiry    *time.Timer
+	adopted
 }
+
+// socket lets a loop take the connection from under its TLS, and give it back.
+type socket struct{ net.Conn }
 
 func (u *Upstream) dial(ctx context.Context) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
@@ -51,7 +55,7 @@ func (u *Upstream) dial(ctx context.Context) (*conn, error) {
 	}
 	// This also closes it after any failure below.
 	stopWatching := context.AfterFunc(ctx, func() { tcp.Close() })
-	c := &conn{socket: tcp, proxy: u.proxy}
+	c := &conn{socket: &socket{tcp}, proxy: u.proxy}
 	c.stream, err = u.secure(c.socket, hop)
 	if err == nil && c.proxy != nil && u.URL.Scheme == "https" {
 		c.stream, err = u.tunnel(c.stream)
@@ -60,7 +64,7 @@ func (u *Upstream) dial(ctx context.Context) (*conn, error) {
 	if err != nil || !stopWatching() {
 		return nil, cmp.Or(err, ctx.Err())
 	}
-	c.allowance.R = c.stream
+	c.allowance.R = (*afterLoop)(c)
 	c.reader, c.writer = bufio.NewReader(&c.allowance), bufio.NewWriter(c.stream)
 	return c, nil
 }
@@ -156,7 +160,8 @@ func (c *conn) readHead(request *http.Request) (*http.Response, error) {
 // which the next request would take for its answer.
 func (c *conn) isQuiet() bool {
 	// TLS may have read more from the socket than it has passed on.
-	return c.reader.Buffered() == 0 && (c.stream == c.socket || c.isSilentFor(-time.Second)) && c.hasEmptySocket()
+	return c.reader.Buffered()+len(c.early) == 0 && c.earlyErr == nil &&
+		(c.stream == c.socket || c.isSilentFor(-time.Second)) && c.hasEmptySocket()
 }
 
 func (c *conn) isSilentFor(wait time.Duration) bool {

@@ -80,6 +80,8 @@ type Keeper struct {
 	path    string
 	current *Secrets
 	looked  time.Time
+	// isLooking says that lookEarly is about to run.
+	isLooking bool
 	// usedAt is when Current last returned.
 	usedAt time.Time
 	// inURL has what may be secret in the upstream's URL.

@@ -61,6 +61,8 @@ type Upstream struct {
 	mu sync.Mutex
 	// idle has the most recently used connection last.
 	idle []*conn
+	// atLoops has a *loopPool for each loop that has called the upstream.
+	atLoops sync.Map
 }
 
 // ParseURL takes an http or https URL. Its error does not quote the text, which may hold a password.
@@ -176,7 +178,7 @@ func (u *Upstream) RoundTripIf(request *http.Request, check func() error) (*http
 		return nil, u.hide(ErrNotSent, err)
 	}
 	ctx, isHead := request.Context(), request.Method == http.MethodHead
-	c, err := u.connect(ctx)
+	c, err := u.connectFor(request)
 	if err != nil {
 		return nil, u.hide(ErrNotSent, err)
 	}
@@ -184,7 +186,7 @@ func (u *Upstream) RoundTripIf(request *http.Request, check func() error) (*http
 		c.abort()
 		return nil, err
 	}
-	b := &body{upstream: u, ctx: ctx, conn: c, stopWatching: context.AfterFunc(ctx, c.abort), sent: make(chan struct{})}
+	b := &body{upstream: u, ctx: ctx, conn: c, sent: make(chan struct{})}
 	request = request.WithContext(ctx)
 	request.Close = request.Close || isHead
 	if request.URL.Opaque != "" && c.proxy != nil {
@@ -193,7 +195,13 @@ func (u *Upstream) RoundTripIf(request *http.Request, check func() error) (*http
 		target.Opaque = "//" + target.Host + target.Opaque
 		request.URL = &target
 	}
-	response, err := c.roundTrip(request, b.wrote)
+	var response *http.Response
+	if c.wire != nil {
+		response, err = c.roundTripOnLoop(request, b)
+	} else {
+		b.stopWatching = context.AfterFunc(ctx, c.abort)
+		response, err = c.roundTrip(request, b.wrote)
+	}
 	if err != nil {
 		b.Close()
 		return nil, u.hide(ErrNoAnswer, cmp.Or(ctx.Err(), err))

@@ -38,6 +38,7 @@ func TestTheLoopsInUseFollowTheLoad(t *testing.T) {
 type named struct{ Loop }
 
 func (named) Flush() time.Time { return time.Time{} }
+func (named) Open() int        { return 0 }
 func (named) Stop()            {}
 
 func listenWithWorkers(t *testing.T) (net.Listener, *set) {

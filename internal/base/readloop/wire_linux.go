@@ -133,12 +133,19 @@ func (w *wire) leave() bool {
 	return true
 }
 
-func (w *wire) Release() {
-	if w.leave() {
+func (w *wire) IsQuiet() bool {
+	var one [1]byte
+	_, _, err := unix.Recvfrom(w.fd, one[:], unix.MSG_PEEK)
+	return errors.Is(err, unix.EAGAIN)
+}
+
+func (w *wire) Release() (_ net.Conn, unsent []byte) {
+	if unsent = w.unsent; w.leave() {
 		if conn, err := restore(w.fd); err == nil {
 			w.Conn = conn
 		}
 	}
+	return w.Conn, unsent
 }
 
 func (w *wire) Close() error {

@@ -129,6 +129,9 @@ func (f *Forwarder) routeFor(way client.Way) *route {
 	return r
 }
 
+// Open implements readloop.Worker.
+func (f *Forwarder) Open() int { return f.open }
+
 // Flush implements readloop.Worker.
 func (f *Forwarder) Flush() time.Time {
 	now := f.loop.Now()

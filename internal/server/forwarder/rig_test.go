@@ -162,9 +162,11 @@ func (w *wire) Close() error {
 	return w.Conn.Close()
 }
 
-func (*wire) Send()       {}
-func (*wire) Unsent() int { return 0 }
-func (*wire) Release()    {}
+func (*wire) Send()         {}
+func (*wire) Unsent() int   { return 0 }
+func (*wire) IsQuiet() bool { return true }
+
+func (w *wire) Release() (net.Conn, []byte) { return w.Conn, nil }
 
 // read is the part of a pass that writes no batch.
 func (r *rig) read() {

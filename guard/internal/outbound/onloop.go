@@ -1,0 +1,263 @@
+package outbound
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/base/readloop"
+	"github.com/rootfence/rootfence/internal/wire/httphead"
+	"github.com/rootfence/rootfence/internal/wire/onloop"
+)
+
+// A call that runs on an edge's loop sends a small request on a connection that the loop has adopted, and waits there
+// however long the upstream thinks. An answer that is small and comes at once is read whole. For any other, the call
+// leaves the loop with its connection, and reads on as every other call does.
+
+const (
+	// maxOnLoop is the largest answer that is read on a loop, with its head.
+	maxOnLoop = 32 << 10
+	// restWithin is how long an answer that has begun may take to end there.
+	restWithin = 50 * time.Millisecond
+	// promptFor is how long nothing must be about to wait.
+	promptFor = 200 * time.Millisecond
+)
+
+// adopted is the part of a conn that concerns loops. While wire is set, only that loop's goroutine uses the conn.
+type adopted struct {
+	wire readloop.Wire
+	pool *loopPool
+	// call waits for the answer. It is nil while the connection is idle.
+	call *onloop.Call
+	// early is what the loop has read of an answer, and earlyErr what ended that.
+	early    []byte
+	earlyErr error
+}
+
+// afterLoop is a conn as the reader of its answers.
+type afterLoop conn
+
+func (c *afterLoop) Read(p []byte) (n int, err error) {
+	switch {
+	case len(c.early) > 0:
+		n = copy(p, c.early)
+		c.early = c.early[n:]
+		return n, nil
+	case c.earlyErr != nil:
+		return 0, c.earlyErr
+	}
+	return c.stream.Read(p)
+}
+
+// loopPool has one loop's idle connections to one upstream, the most recently used last.
+type loopPool struct {
+	loop       readloop.Loop
+	idle       []*conn
+	isSweeping bool
+	head       httphead.Head
+	body       []byte
+}
+
+// connectFor is connect, for a request that may be on a loop.
+func (u *Upstream) connectFor(request *http.Request) (c *conn, err error) {
+	ctx := request.Context()
+	call := onloop.From(ctx)
+	isSmall := request.Body == nil || request.GetBody != nil && request.ContentLength <= smallBody
+	if call == nil || !isSmall || u.proxy != nil || request.Method == http.MethodHead || ctx.Err() != nil {
+		call.Leave()
+		return u.connect(ctx)
+	}
+	found, ok := u.atLoops.Load(call.Loop())
+	if !ok {
+		found, _ = u.atLoops.LoadOrStore(call.Loop(), &loopPool{loop: call.Loop()})
+	}
+	pool := found.(*loopPool)
+	if c := pool.take(); c != nil {
+		return c, nil
+	}
+	connected := make(chan struct{})
+	go func() {
+		defer call.Wake()
+		defer close(connected)
+		c, err = u.connect(ctx)
+	}()
+	if call.Await(connected); err != nil || !call.IsOnLoop() {
+		return c, err
+	}
+	c.wire, c.pool = pool.loop.Wrap(c.socket.Conn), pool
+	c.socket.Conn = c.wire
+	return c, c.wire.Adopt(c.noteReady)
+}
+
+func (p *loopPool) take() *conn {
+	for len(p.idle) > 0 {
+		c := p.idle[len(p.idle)-1]
+		p.idle = slices.Delete(p.idle, len(p.idle)-1, len(p.idle))
+		// The clock and the kernel are asked anew, since the process may have been paused.
+		if c.earlyErr == nil && time.Since(c.idleSince) < maxIdleTime && c.wire.IsQuiet() {
+			return c
+		}
+		c.abort()
+	}
+	return nil
+}
+
+func (p *loopPool) keep(c *conn) {
+	c.idleSince, c.early, p.idle = time.Now(), c.early[:0], append(p.idle, c)
+	p.sweepLater()
+}
+
+func (p *loopPool) sweepLater() {
+	if !p.isSweeping && len(p.idle) > 0 {
+		p.isSweeping = true
+		time.AfterFunc(maxIdleTime/2, func() { p.loop.Post(p.sweep) })
+	}
+}
+
+func (p *loopPool) sweep() {
+	p.idle = slices.DeleteFunc(p.idle, func(c *conn) bool {
+		isOld := time.Since(c.idleSince) >= maxIdleTime
+		if isOld {
+			c.abort()
+		}
+		return isOld
+	})
+	p.isSweeping = false
+	p.sweepLater()
+}
+
+var errUnasked = errors.New("the upstream sent bytes that nobody had asked for")
+
+func (c *conn) noteReady() {
+	if c.call != nil {
+		c.call.Wake()
+	} else if c.gather(); len(c.early) > 0 || c.earlyErr != nil {
+		c.earlyErr = errUnasked // The next request would take them for its answer.
+		c.abort()
+	}
+}
+
+// gather reads what has arrived, up to a little more than maxOnLoop.
+func (c *conn) gather() {
+	for c.earlyErr == nil && len(c.early) <= maxOnLoop {
+		c.early = slices.Grow(c.early, 2<<10)
+		n, err := c.stream.Read(c.early[len(c.early):cap(c.early)])
+		if c.early = c.early[:len(c.early)+n]; errors.Is(err, readloop.ErrDrained) {
+			return
+		}
+		c.earlyErr = err
+	}
+}
+
+// roundTripOnLoop is roundTrip for an adopted connection. It clears the body's conn if it has read the whole answer.
+func (c *conn) roundTripOnLoop(request *http.Request, b *body) (*http.Response, error) {
+	call := onloop.From(b.ctx)
+	if err := c.write(request); err != nil {
+		c.abort()
+		b.conn = nil
+		return nil, err
+	}
+	c.wire.Send()
+	var unsent []byte
+	c.call, call.BeforeLeaving = call, func() {
+		c.socket.Conn, unsent = c.wire.Release()
+		c.wire, c.call = nil, nil
+	}
+	if c.awaitWhole(b.ctx, call) {
+		whole := bytes.NewReader(bytes.Clone(c.early))
+		c.call, call.BeforeLeaving, b.conn = nil, nil, nil
+		// A 421 asks for the request on another connection.
+		if c.earlyErr != nil || request.Close || c.pool.head.Status == http.StatusMisdirectedRequest {
+			c.abort()
+		} else {
+			c.pool.keep(c)
+		}
+		b.wrote(nil)
+		return http.ReadResponse(bufio.NewReaderSize(whole, whole.Len()), request)
+	}
+	call.Leave()
+	b.stopWatching = context.AfterFunc(b.ctx, c.abort)
+	var err error
+	if len(unsent) > 0 {
+		_, err = c.socket.Write(unsent)
+	}
+	b.wrote(err)
+	return c.readHead(request)
+}
+
+// awaitWhole reports that early has a whole usual answer and no more, and that the call is still on its loop.
+func (c *conn) awaitWhole(ctx context.Context, call *onloop.Call) bool {
+	defer context.AfterFunc(ctx, call.Wake)()
+	var begun time.Time
+	for call.Suspend(); call.IsOnLoop() && ctx.Err() == nil; call.Suspend() {
+		if c.gather(); len(c.early) == 0 && c.earlyErr == nil {
+			continue
+		}
+		h := &c.pool.head
+		state := h.ParseResponse(c.early)
+		if state == httphead.Whole {
+			if h.Length > maxOnLoop || slices.ContainsFunc(h.Fields, isEventStream) {
+				return false
+			}
+			c.pool.body, state = h.AppendBody(c.pool.body[:0], c.early)
+		}
+		switch {
+		case len(c.early) > maxOnLoop || c.wire.Unsent() > 0:
+			return false
+		case state != httphead.Partial || c.earlyErr != nil:
+			return state == httphead.Whole
+		case begun.IsZero():
+			begun = time.Now()
+			time.AfterFunc(restWithin, call.Wake)
+		case time.Since(begun) >= restWithin:
+			return false
+		}
+	}
+	return false
+}
+
+func isEventStream(f httphead.Field) bool {
+	return f.Is("content-type") && bytes.HasPrefix(f.Value, []byte("text/event-stream"))
+}
+
+// IsPrompt reports that for the next moment neither Current nor any masking will wait, for a peer or for a disk.
+// It has the credential file read in the background shortly before that is due.
+func (k *Keeper) IsPrompt() bool {
+	// Whoever has the lock for long is at a disk.
+	const tries = 2000
+	for try := 0; !k.mu.TryLock(); try++ {
+		if try == tries {
+			return false
+		}
+	}
+	defer k.mu.Unlock()
+	s, g, now := k.current, k.grant, time.Now()
+	if unread := now.Sub(k.looked); k.path != "" && unread >= lookEvery*3/4 {
+		if !k.isLooking {
+			k.isLooking = true
+			go k.lookEarly()
+		}
+		if unread >= lookEvery-time.Millisecond {
+			return false
+		}
+	}
+	hasToken := g.settings[oauthURL] == "" || g.token != "" && !g.rejected.Load() && g.expiry.Sub(now) > promptFor
+	isHeard := k.catchingUp == nil && (k.peers == nil || k.heard || k.tellAt.IsZero())
+	isNoted := k.register.note == nil || now.Sub(k.register.askedAt) < 2*noteEvery-promptFor
+	hasNews := s.subscription == nil ||
+		!s.subscription.hasFailed.Load() && now.Sub(*s.subscription.askedAt.Load()) < newsLife-promptFor
+	return hasToken && isHeard && isNoted && hasNews && s.doubt == nil && (k.store == nil || k.saved == s)
+}
+
+func (k *Keeper) lookEarly() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.path != "" {
+		k.look()
+	}
+	k.looked, k.isLooking = time.Now(), false
+}

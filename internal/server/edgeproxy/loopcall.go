@@ -1,0 +1,235 @@
+package edgeproxy
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"maps"
+	"net/http"
+	"net/textproto"
+	"net/url"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/base/readloop"
+	"github.com/rootfence/rootfence/internal/core/control"
+	"github.com/rootfence/rootfence/internal/server/forwarder"
+	"github.com/rootfence/rootfence/internal/wire/codec"
+	"github.com/rootfence/rootfence/internal/wire/framing"
+	"github.com/rootfence/rootfence/internal/wire/httphead"
+	"github.com/rootfence/rootfence/internal/wire/intake"
+	"github.com/rootfence/rootfence/internal/wire/onloop"
+)
+
+// callCost is about the memory of a call on a loop, besides its request.
+const callCost = 24 << 10
+
+// Counts has what became of the proxied calls that began on a loop.
+type Counts struct{ Ended, Left atomic.Uint64 }
+
+// Worker is the proxies' part of one loop. Its links carry only the edge's own key, and no caller's call.
+type Worker struct {
+	*forwarder.Forwarder
+	loop    readloop.Loop
+	runners onloop.Runners
+
+	// This memory is used again for each call.
+	arrived [httphead.MaxSize + maxBody + 1<<10]byte
+	head    httphead.Head
+	batch   intake.Batch
+	reply   reply
+}
+
+// NewWorker returns the worker for a loop, whose own Worker must give it out with a method Proxying.
+func (p *Proxies) NewWorker(loop readloop.Loop) *Worker {
+	return &Worker{
+		Forwarder: forwarder.New(loop, p.client, new(forwarder.Counts)),
+		loop:      loop, runners: onloop.Runners{Loop: loop},
+	}
+}
+
+// Stop implements readloop.Worker.
+func (w *Worker) Stop() {
+	w.Forwarder.Stop()
+	w.runners.Stop()
+}
+
+// toWorker is the intake.Backend behind the proxies' door.
+type toWorker struct{}
+
+func (toWorker) Take(batch *intake.Batch) {
+	for i := range batch.Calls {
+		batch.Worker.(*Worker).Forward(batch.Service, batch.Key, &batch.Calls[i])
+	}
+}
+
+// loopCall is a proxied request that began on a loop. It is an onloop.Handler, and its proxy's http.ResponseWriter.
+type loopCall struct {
+	onloop.Call
+	conn   *keptConn
+	worker *Worker
+	proxy  *proxy
+	// text is the request as it came, which request points into.
+	text    []byte
+	request *http.Request
+	body    memoryBody
+	hangUp  context.CancelFunc
+	// offLoop is closed when the call has ended or left.
+	offLoop chan struct{}
+	// isAborted says that the handler has panicked, so the connection must break.
+	isAborted bool
+
+	// The response gathers here, unless net/http's writer is set.
+	header  http.Header
+	status  int
+	written []byte
+	web     http.ResponseWriter
+}
+
+type memoryBody struct{ bytes.Reader }
+
+func (*memoryBody) Close() error { return nil }
+
+// begin starts the request in unread, whose head has been parsed. It reports false, having done nothing, unless that
+// is for a proxy.
+func (c *keptConn) begin(w *Worker, h *httphead.Head) bool {
+	target, err := url.ParseRequestURI(codec.View(h.Target))
+	if err != nil || string(h.Method) == http.MethodHead || string(h.Method) == http.MethodConnect {
+		return false
+	}
+	call := &loopCall{conn: c, worker: w, text: c.unread, header: http.Header{}, offLoop: make(chan struct{})}
+	ctx, hangUp := context.WithCancel(c.model.Context())
+	r := c.model.WithContext(onloop.NewContext(ctx, &call.Call))
+	r.Method, r.RequestURI, r.Host, r.URL = codec.View(h.Method), codec.View(h.Target), codec.View(h.Host), target
+	r.Header, r.ContentLength, r.Body = headerOf(h.Fields), int64(h.Length), http.NoBody
+	if call.body.Reset(call.text[h.Size:]); h.Length > 0 {
+		r.Body = &call.body
+	}
+	call.request, call.hangUp, call.proxy = r, hangUp, c.proxies.find(c.proxies.labelOf(r))
+	if call.proxy.handler == nil {
+		hangUp()
+		return false
+	}
+	c.limited.AddWork(callCost + len(call.text))
+	c.mu.Lock()
+	c.open, c.unread = call, nil
+	c.mu.Unlock()
+	call.Start(&w.runners, call)
+	return true
+}
+
+// headerOf keeps the fields' memory.
+func headerOf(fields []httphead.Field) http.Header {
+	header, values := make(http.Header, len(fields)), make([]string, len(fields))
+	for i, f := range fields {
+		name := textproto.CanonicalMIMEHeaderKey(codec.View(f.Name))
+		if values[i] = codec.View(f.Value); header[name] == nil {
+			header[name] = values[i : i+1 : i+1]
+		} else {
+			header[name] = append(header[name], values[i])
+		}
+	}
+	return header
+}
+
+func (c *loopCall) Serve() {
+	defer func() {
+		if failure := recover(); failure != nil {
+			if c.isAborted = true; failure != http.ErrAbortHandler { //nolint:errorlint // It is never wrapped.
+				c.conn.proxies.log.Error("a proxied call panicked", "panic", failure, "stack", string(debug.Stack()))
+			}
+		}
+	}()
+	servePaced(c.proxy.handler, c, c.request)
+	c.WriteHeader(http.StatusOK)
+}
+
+func (c *loopCall) IsPrompt() bool {
+	l := c.conn.proxies.lease.Load()
+	return l.covers[c.proxy.offer.Service] && control.LeaseHolds(l.asked, time.Now().Add(time.Second))
+}
+
+func (c *loopCall) Ended() {
+	conn := c.conn
+	response, isWhole := c.worker.reply.spell(c.status, c.header, c.written)
+	conn.mu.Lock()
+	if isWhole && !c.isAborted {
+		_, _ = conn.Write(response) // The reader notices a broken connection.
+	} else {
+		conn.limited.Close()
+	}
+	conn.open, conn.served, conn.quiet = nil, conn.served+1, 0
+	conn.mu.Unlock()
+	c.hangUp()
+	conn.proxies.OnLoops.Ended.Add(1)
+	c.release()
+}
+
+func (c *loopCall) Left() {
+	c.conn.mu.Lock()
+	c.conn.open, c.conn.left = nil, c
+	c.conn.mu.Unlock()
+	c.conn.proxies.OnLoops.Left.Add(1)
+	c.conn.recall()
+	c.release()
+}
+
+func (c *loopCall) release() {
+	c.conn.limited.AddWork(-callCost - len(c.text))
+	close(c.offLoop)
+}
+
+// finishFor goes on with the call in net/http's handler.
+func (c *loopCall) finishFor(w http.ResponseWriter, r *http.Request) {
+	_, _ = io.Copy(io.Discard, r.Body) // It is in memory. Only after it does net/http watch for a hang-up.
+	defer c.hangUp()
+	defer context.AfterFunc(r.Context(), c.hangUp)()
+	c.web = w
+	if c.Finish(); c.isAborted {
+		panic(http.ErrAbortHandler)
+	}
+	// The handler may have kept the map, and has put the trailers there.
+	maps.Copy(w.Header(), c.header)
+}
+
+func (c *loopCall) finishForNobody() {
+	c.hangUp()
+	c.web = nobody{}
+	c.Finish()
+}
+
+// question is an admission or a settlement of a call on a loop. It is an intake.Caller.
+type question struct {
+	call     *loopCall
+	sink     *client.Sink
+	answered chan struct{}
+	answer   *apiv1.SinkAnswer
+	err      error
+}
+
+func (c *loopCall) Ask(request *apiv1.SinkCall) (*apiv1.SinkAnswer, error) {
+	p, q := c.conn.proxies, &question{call: c, sink: c.proxy.sink, answered: make(chan struct{})}
+	op, encoded, err := q.sink.Encode(request)
+	if err != nil {
+		return nil, err
+	}
+	b := &c.worker.batch
+	b.Worker, b.Service, b.Key = c.worker, q.sink.Service(), p.config.Keys.APIKey
+	b.Calls = append(b.Calls[:0], intake.Call{Ticket: intake.Ticket{Caller: q, Op: op}, Request: encoded})
+	p.door.Take(b)
+	c.Await(q.answered)
+	return q.answer, q.err
+}
+
+func (q *question) Answer(_ framing.Op, _ uint64, answer []byte) {
+	q.answer, q.err = q.sink.Decode(answer)
+	close(q.answered)
+	q.call.Wake()
+}
+
+func (*question) Leader(framing.Op, uint32, uint64) {}
+func (*question) Flush()                            {}
+func (*question) Gone() bool                        { return false }

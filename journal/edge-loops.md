@@ -1,0 +1,71 @@
+# An edge's loops have their own links, and run the proxy as a coroutine
+
+## The problem
+
+`real-fleet` collapses at 150,000 effects a second on 32 cores. An effect cost the edges about 80 µs at 87737a38.
+A bare loop that only reads, decrypts, encrypts and writes takes 12.5 to 13.8 µs for a call, of which the write is ten. An effect needs 1.39 such calls, and two more if it is proxied, so the floor is about 21 µs.
+
+A loop read a call, the client's sender wrote it to a node, and the client's reader wrote the answer. A proxied call had a goroutine, and woke others for each of its two answers from the sink.
+
+## The prototypes
+
+These are figures of prototypes on 87737a38, in µs of the edges' CPU for an effect, on ten noisy cores. In a pair, both builds are edges of one drill.
+[experiments/edge-loops](../experiments/edge-loops) has the first five patches.
+
+| step | pairs | gain |
+|---|---|--:|
+| loops with their own links, their own HTTP server and no door | 85.0→64.9, 86.4→68.8 | 19 |
+| proxied calls on the loops, cut into steps | 64.9→47.1, 68.8→50.6 | 18 |
+| their own TLS records, with prefetching | 56.1→47.8, 49.7→42.1 | 8 |
+| cheaper checks of names and escapes at the proxy | 47.8→44.7, 42.1→39.8 | 3 |
+| JSON with no message in between | 46.8→39.7, 37.7→34.8, with other patches | unclear |
+
+Together they took 36.4 and 37.4 µs, against 86.4 and 77.1. io_uring gained nothing. A third loop cost 29.1 µs against 26.2, and one loop in place of two saved the nodes about 8.
+They bypassed all shedding: in a fivefold peak the certificate's p99 was 202 ms against 38. They gave a silent leader up only after a second, and a stopping edge could lose an answer.
+
+## The design
+
+- **The door, the connections of frames and the hot connections stay.** Nodes need them anyway, and they have the exact bounds and the rules for stopping. Only what lies behind the door is new. The prototype's second server was a second copy of those rules.
+- **Each loop has links to the leaders** (`server/forwarder`). A request is copied once, into its batch. The client's own rules say when to give a call up, so failover is written once. A link that is not well leaves its calls to the client.
+- **The loops in use follow the load.** One more is added when they work 70% of the time, and a socket moves at its next message.
+- **A proxied call is the ordinary handler, run as a coroutine** (`wire/onloop`). The prototype cut the handler into steps, which copied its flow and left OAuth out. A coroutine can leave the loop at any line, and go on in net/http.
+  It keeps the handler's contexts and timers, and net/http's writer and parser for the upstream. Connections to an upstream move between a loop and the shared pool, so a streamed answer costs no new handshake.
+- **crypto/tls stays.** Records of our own need its private fields, and one write by crypto/tls while a loop has the keys would repeat a nonce.
+
+## What each step gained
+
+The measurements are under way.
+
+## Waits
+
+The prototypes' calls averaged 53 ms before a collapse, while seven cores idled and about 24 threads waited for one. We suspected the beats: all edges sent to all nodes at the same instant of each 4 ms, so all nodes ran at once, and then all edges.
+Each node's beat now has a phase of its own, which all edges share. **This has not been measured at full size, and the cause is still only a suspicion.**
+
+A busy loop also reads a node's answer only at its next tick, which adds half a millisecond on average, and a proxied call has three such answers. So a loop with at most 8 calls open does not tick, and one with at most 64 does not wait for the beat.
+
+## Admission
+
+A leader that keeps up has no bound but the door's. Once most answers of a group have been over 200 ms late for half a second, a loop limits what it has under way there to three quarters of what it had.
+The limit then falls or rises by an eighth every 100 ms. Roots share it by the rule of `base/share`, and the rest is refused before it is copied.
+
+- **The limit is for each group, and not for each node,** since a partition without a leader would fill a node's.
+- **Distance is no lateness.** The link's last ping is taken off.
+- **A slow upstream is no lateness.** A slow commit at an external service counts for nothing, unless the node has shed it. This needs no new frame, so it works with nodes of 0.7.0.
+  It is also blind to a sink that has only external services, and is late by less than the 250 ms at which it sheds.
+- **Settlements and checks have links of their own,** and revokes, renewals and heartbeats keep the client's.
+
+An earlier prototype had one credit for each node, and aimed at 150 ms from a call's arrival. At 1.8 times capacity it cut the certificate's p99 from 1,210 and 998 ms to 126 and 293. It took slow upstreams for overload, and then failed 35% of effects, until nodes reported their own delay.
+Credit alone also livelocked at 2,000 effects a second, with frames 3.5 s old in their sockets. That is why the loops' own shedding has stayed.
+
+## What is left
+
+The loops still rest on older mechanisms for their own overload: the two states of shedding, the guests, the detector of stuck addresses, and on the general path `client/backlog.go` and the proxies' window. The next steps are these.
+
+1. **Give each call its age from the socket.** A loop knows how long a socket waited. Add that to the lateness, and refuse a call unread if it is older than its caller would wait. That replaces the states of shedding and the door's probe.
+2. **Let the general path take the same credit,** which must then be shared between goroutines. That replaces the backlog's window and the proxies'.
+3. **Have nodes say their own delay in each pong,** from version 8 on, for sinks with only external services.
+4. **Start handshakes in waves that fit the loops' idle time,** which they now measure. In the prototype that alone mended a mass reconnection, with no failed effect against about 700, but without credit it slowed certificates.
+5. **Refuse spawns while effects are refused,** since a spawn whose effect fails is wasted. Tell the SDKs in the refusal how long to hold back.
+
+A call asks whether the settings and the secrets are at hand before it goes on. If the process is paused for over 200 ms between that question and their use, the loop waits for one round trip, or for up to 15 s if the edge is then also cut off.
+Large, streamed and compressed answers, jobs and AWS signatures still cost what they did, and so do frames of over 16 KiB.
