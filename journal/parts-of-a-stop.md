@@ -45,6 +45,11 @@ The event goes by the first part's id. With the birth root's id, a receiver that
 
 An acknowledgement is never withdrawn, and old entries must replay as they did. So only a stop that a shard makes at version 8 is marked. Shards reach that version one by one, and a stop in that moment may have an unmarked part.
 
+## What is left
+
+An attempt to break the rule found a stop with no part at all. The birth root has finished, and another incident's revoke of the new root is pending. The stop's incident then lists only the finished root, which is acknowledged.
+[The case](../test/cases/authority/finished-roots-incident-passes-pending-stop.py) is open. The audit log's entry for such a late stop names the epoch and not the carrier, so the incident does not know whose roots to ask. It should name the carrier too.
+
 ## The checks
 
 The simulator's history requires that no shard calls a stop acknowledged, or its certificate quiescent, if the carrier has had another root. Two mutants remove the mark.
