@@ -213,6 +213,9 @@ One entry for each design decision: the problem, the options with their figures,
 - [An overload whose retries come on time](overload-with-punctual-retries.md)
 - [The real fleet on separate machines](the-real-fleet-on-separate-machines.md)
 - [The steps of a revoke, and the settings that were tried on them](the-steps-of-a-revoke.md)
+- [A commit waits for the disk once](one-wait-for-each-commit.md)
+- [The runners write to peers themselves](runners-write-to-peers.md)
+- [Why threads wait while cores idle](threads-wait-while-cores-idle.md)
 - [Edges in overload, and what a call costs them](edges-in-overload.md)
 - [Can an edge's cost be halved without changing its design?](cold-connections.md)
 - [An edge's loops have their own links, and run the proxy as a coroutine](edge-loops.md)

@@ -97,6 +97,9 @@ type Config struct {
 type Tuning struct {
 	// SegmentBytes is the size of a file of the log.
 	SegmentBytes int64
+	// TwinBytes bounds a batch that takes one wait for the disk, and not two. It is part of the disk's format.
+	// A much larger batch takes longer to write twice than its mark takes to sync.
+	TwinBytes int64
 	// A replica checkpoints after about CheckpointBytes of entries, or about CheckpointAge.
 	// It does so sooner, and keeps less than TailBytes, on a node with many busy groups.
 	CheckpointBytes int
@@ -115,6 +118,7 @@ type Tuning struct {
 func DefaultTuning() Tuning {
 	return Tuning{
 		SegmentBytes:    16 << 20,
+		TwinBytes:       64 << 10,
 		CheckpointBytes: 32 << 20,
 		CheckpointAge:   30 * time.Second,
 		TailBytes:       2 << 20,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/replica/disk"
 )
 
 // lateRound has A apply entries in one round, each of which takes that long, while B and C run on.
@@ -124,13 +125,30 @@ type slowMarks struct {
 	n *node
 }
 
-func (m slowMarks) Synced(batch uint64, summary []byte) error {
-	if meanwhile := m.n.duringSync; meanwhile != nil {
-		m.n.duringSync, m.n.stalled = nil, true
+func (m slowMarks) Dir() disk.FS { return slowDir{m.Marks.Dir(), m.n} }
+
+type slowDir struct {
+	disk.FS
+	n *node
+}
+
+func (d slowDir) Open(name string) (disk.File, int64, error) {
+	file, size, err := d.FS.Open(name)
+	return slowFile{file, d.n}, size, err
+}
+
+type slowFile struct {
+	disk.File
+	n *node
+}
+
+func (f slowFile) Sync() error {
+	if meanwhile := f.n.duringSync; meanwhile != nil {
+		f.n.duringSync, f.n.stalled = nil, true
 		meanwhile()
-		m.n.stalled = false
+		f.n.stalled = false
 	}
-	return m.Marks.Synced(batch, summary)
+	return f.File.Sync()
 }
 
 func TestALeaderWhoseSyncBlocksHandsOverWithinASecond(t *testing.T) {

@@ -155,6 +155,7 @@ func (n *node) damage() {
 	w := n.w
 	old := oneOf(w.random, n.backups...).clone()
 	old.log.Crash(w.random)
+	old.marks.Disk().Crash(w.random)
 	old.log.Space = plentyOfSpace
 	harm := mix{
 		{"empty", 3, func() { n.media = w.blankMedia() }},

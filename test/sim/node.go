@@ -46,7 +46,7 @@ func (w *world) blankMedia() media {
 	return media{log: disk.NewMemory(), volume: store.NewMemory(), state: w.initial}
 }
 
-func (m media) clone() media { return media{m.log.Clone(), m.volume.Clone(), m.state, m.marks} }
+func (m media) clone() media { return media{m.log.Clone(), m.volume.Clone(), m.state, m.marks.Clone()} }
 
 func (n *node) start() {
 	if n.process != nil || n.gone {
@@ -89,6 +89,7 @@ func (n *node) crash(losePower bool) {
 	}
 	if losePower {
 		n.log.Crash(n.w.random)
+		n.marks.Disk().Crash(n.w.random)
 		n.keepsakes = ""
 	} else if n.w.stormy {
 		n.w.network.closePort(n.id)

@@ -86,6 +86,7 @@ func drawPlan(random *rand.Rand) plan {
 		manifestLimit: oneOf[uint32](random, 6, 40, 40, 40),
 		ledgerMemory:  oneOf[int64](random, 1, 4<<10, 1<<20),
 		tuning: replica.Tuning{
+			TwinBytes:       1 << 10,
 			SegmentBytes:    oneOf[int64](random, 256, 2<<10, 32<<10),
 			CheckpointBytes: oneOf(random, 400, 2<<10, 8<<10, 1<<20),
 			CheckpointAge:   oneOf(random, 300*ms, 2000*ms, 10_000*ms),

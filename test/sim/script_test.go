@@ -34,7 +34,7 @@ type script struct {
 
 func (s script) plan() plan {
 	tuning := replica.DefaultTuning()
-	tuning.SegmentBytes, tuning.ReserveBytes = 32<<10, 1<<20
+	tuning.SegmentBytes, tuning.TwinBytes, tuning.ReserveBytes = 32<<10, 4<<10, 1<<20
 	return plan{
 		nodes: 7, control: []uint64{6}, shards: [][]uint64{{6}, {7}},
 		services: []string{mail, payments}, partitions: map[string][][]uint64{mail: {{7}}, payments: {s.sinks}},

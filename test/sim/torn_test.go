@@ -51,6 +51,18 @@ func TestTornTailTwoCrashes(t *testing.T) {
 // tearEffect cuts the power when that many bytes of an effect's write have reached the
 // disk, and starts the node again. It returns the size of the write.
 func (w *world) tearEffect(n *node, e *history.Effect, cut int) (size int) {
+	w.interruptEffect(n, e)
+	n.log.Tear(func(written int) (from, to int) {
+		size = written
+		return 0, min(cut, written)
+	})
+	n.marks.Disk().Tear(keepNothing) // The effect's twin would make up for any cut.
+	n.start()
+	return size
+}
+
+// interruptEffect ends the node's process when it has written an effect, and not yet synced it.
+func (w *world) interruptEffect(n *node, e *history.Effect) {
 	n.stalledUntil = w.now + 100*ms
 	w.launch(func() { w.attempt(e, "pay", habits{}) })
 	w.sleep(50 * ms)
@@ -61,10 +73,4 @@ func (w *world) tearEffect(n *node, e *history.Effect, cut int) (size int) {
 		submit()
 	}
 	writer.step()
-	n.log.Tear(func(written int) (from, to int) {
-		size = written
-		return 0, min(cut, written)
-	})
-	n.start()
-	return size
 }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -76,7 +77,8 @@ func readKeepsakes(path string) (dataDir string, content []byte) {
 	b, _ := os.ReadFile(path)
 	r := codec.Reader{Rest: b}
 	dataDir, content = string(r.Bytes()), r.Bytes()
-	if r.Failed || len(r.Rest) < crc32.Size || order.Uint32(r.Rest) != crc32.ChecksumIEEE(b[:len(b)-len(r.Rest)]) {
+	if r.Failed || len(r.Rest) < crc32.Size ||
+		binary.LittleEndian.Uint32(r.Rest) != crc32.ChecksumIEEE(b[:len(b)-len(r.Rest)]) {
 		return "", nil
 	}
 	return dataDir, content
@@ -102,7 +104,7 @@ func (k *keepsakes) Take() (found []byte) {
 
 func (k *keepsakes) Keep(content []byte) error {
 	b := codec.AppendBytes(codec.AppendBytes(k.buffer[:0], []byte(k.dataDir)), content)
-	k.buffer = order.AppendUint32(b, crc32.ChecksumIEEE(b))
+	k.buffer = binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
 	if _, err := k.file.WriteAt(k.buffer, 0); err != nil {
 		return k.file.Truncate(0) // A full tmpfs must not stop the node.
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/rootfence/rootfence/internal/replica/disk"
+	"github.com/rootfence/rootfence/internal/replica/wal"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
@@ -65,7 +66,7 @@ func Inspect(dataDir string, m *topology.Map) (Standing, error) {
 		return Usable, nil
 	case named:
 		return HeldBack, nil
-	case slices.Contains(names, lastBatchFile):
+	case slices.Contains(names, wal.MarkFile):
 		return Unclaimed, nil
 	}
 	return Unnamed, nil

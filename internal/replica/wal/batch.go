@@ -9,7 +9,7 @@ import (
 
 // A batch on disk is a header and a payload, padded with zeros to a block:
 //
-//	salt 8 | checksum 4 | length 4 | sequence 8 | version 1 | payload
+//	salt 8 | checksum 4 | length 4 | sequence 8 | format 1 | payload
 //
 // The checksum covers what follows it. The salt is random for each use of a
 // segment, so neither what a recycled file held before nor anything that a
@@ -18,10 +18,11 @@ const (
 	checksumAt = 8
 	lengthAt   = 12
 	sequenceAt = 16
-	versionAt  = 24
+	formatAt   = 24
 	headerSize = 25
 
-	version = 1
+	// The two formats differ only in their number. A program that knows no twins refuses the second (mark.go).
+	plainFormat, twinFormat = 1, 2
 )
 
 var (
@@ -29,11 +30,11 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-func appendBatch(b []byte, salt, sequence uint64, payload []byte) []byte {
+func appendBatch(b []byte, salt, sequence uint64, format byte, payload []byte) []byte {
 	start := len(b)
 	b = order.AppendUint32(order.AppendUint64(b, salt), 0)
 	b = order.AppendUint64(order.AppendUint32(b, uint32(len(payload))), sequence)
-	b = append(append(b, version), payload...)
+	b = append(append(b, format), payload...)
 	order.PutUint32(b[start+checksumAt:], crc32.Checksum(b[start+lengthAt:], castagnoli))
 	return b
 }
@@ -53,8 +54,9 @@ func scan(content []byte, salt uint64, visit func(sequence uint64, payload []byt
 			content = content[1:]
 			continue
 		}
-		if v := content[versionAt]; v != version {
-			return fmt.Errorf("it has format %d and this program reads %d; run the version that wrote it", v, version)
+		if v := content[formatAt]; v != plainFormat && v != twinFormat {
+			return fmt.Errorf("it has format %d and this program reads up to %d; run the version that wrote it",
+				v, twinFormat)
 		}
 		if err := visit(order.Uint64(content[sequenceAt:]), content[headerSize:end:end]); err != nil {
 			return err

@@ -168,10 +168,10 @@ func TestDamageAtEveryByteIsAGap(t *testing.T) {
 }
 
 func TestALaterFormatIsRefused(t *testing.T) {
-	batch := appendBatch(nil, 7, 1, []byte("payload"))
-	batch[versionAt]++
+	batch := appendBatch(nil, 7, 1, twinFormat, []byte("payload"))
+	batch[formatAt]++
 	order.PutUint32(batch[checksumAt:], crc32.Checksum(batch[lengthAt:], castagnoli))
-	if err := scan(batch, 7, nil); err == nil || !strings.Contains(err.Error(), "format 2") {
+	if err := scan(batch, 7, nil); err == nil || !strings.Contains(err.Error(), "format 3") {
 		t.Fatal(err)
 	}
 }
@@ -196,13 +196,13 @@ func TestSegmentsAreReusedOnARealDisk(t *testing.T) {
 // FuzzScan puts any bytes around a batch. The batch must be found, and nothing may panic.
 func FuzzScan(f *testing.F) {
 	const salt = 0x0102030405060708
-	valid := appendBatch(nil, salt, 1, []byte("payload"))
+	valid := appendBatch(nil, salt, 1, plainFormat, []byte("payload"))
 	f.Add([]byte{}, []byte("payload"), []byte{})
 	f.Add(valid[:headerSize], valid, valid[:headerSize-1])
 	f.Add(append(valid[:lengthAt:lengthAt], 0xff, 0xff, 0xff, 0xff), []byte{}, valid)
 	f.Fuzz(func(t *testing.T, before, payload, after []byte) {
 		found := false
-		err := scan(slices.Concat(before, appendBatch(nil, salt, 2, payload), after), salt,
+		err := scan(slices.Concat(before, appendBatch(nil, salt, 2, plainFormat, payload), after), salt,
 			func(sequence uint64, read []byte) error {
 				found = found || sequence == 2 && bytes.Equal(read, payload)
 				return nil

@@ -11,10 +11,12 @@ import time
 
 from nodes import Cluster, give_up
 
+from disks import LOG_SYNCS
+
 shutil.which("strace") or give_up("there is no strace")
 delay = 20_000 if "--control" in sys.argv else 350_000
-slow = ["strace", "-D", "-qq", "-f", "--seccomp-bpf", "-o", os.devnull, "-e", "trace=fdatasync"]
-slow += ["-e", f"inject=fdatasync:delay_exit={delay}"]
+slow = ["strace", "-D", "-qq", "-f", "--seccomp-bpf", "-o", os.devnull, "-e", f"trace={LOG_SYNCS}"]
+slow += ["-e", f"inject={LOG_SYNCS}:delay_exit={delay}"]
 
 with Cluster([{"name": "tickets", "handler": "tickets"}]) as c:
     tokens = [c.carrier(f"run-{i}", ["tickets"]) for i in range(8)]

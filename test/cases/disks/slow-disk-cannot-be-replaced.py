@@ -9,8 +9,8 @@ from disks import *
 
 
 def slow_down(c, name):
-    delay = f"inject=fsync,fdatasync:delay_enter={(20 if CONTROL else 1500) * 1000}"
-    fault = ["strace", "-qq", "-f", "-o", os.devnull, "-e", "trace=fsync,fdatasync", "-e", delay]
+    delay = f"inject={SYNCS}:delay_enter={(20 if CONTROL else 1500) * 1000}"
+    fault = ["strace", "-qq", "-f", "-o", os.devnull, "-e", f"trace={SYNCS}", "-e", delay]
     atexit.register(subprocess.Popen([*fault, "-p", str(c.procs[name].pid)], stderr=subprocess.DEVNULL).kill)
 
 

@@ -1,0 +1,63 @@
+# A commit waits for the disk once
+
+## The problem
+
+Each batch was synced twice in a row: the log, and then `last-batch`, which [shows that a log has lost its end](bugs/replication/last-batch-hides-lost-ends.md). A trace of a light revoke gave 0.8 ms for the pair on average, and 0.4 ms more in which an entry waited for the pair before it.
+A certificate takes three commits. A prototype with one wait took a light certificate's median from 8.2 to 6.2 ms, and gained 1.53, 1.44 and 1.65 ms by itself in three runs.
+
+## What has to stay true
+
+A log that has lost a confirmed batch must not pass for whole, and an ordinary loss of power must not look like such a loss.
+
+| design | verdict |
+|---|---|
+| Write the number beside the batch, in any order | No such mark can be sound. A log at 6 and a mark at 7 are what a loss of power leaves, and also what a lost end leaves |
+| Let the mark lag by one batch | It misses the loss of the last batch, which is the likeliest one |
+| Put the mark into the log's own file, so that one sync covers both | It misses a file that is emptied, removed or put back |
+| **Write a *twin*, a mark with the batch inside, beside the batch** | Chosen. A log at 6 and a twin at 7 need no telling apart, since the start can write 7 into the log |
+
+## How the two writes reach the disk
+
+`experiments/one-sync` times each way alone. These are medians in µs, on a virtual disk with a write cache that other work used too.
+
+| way | 1 writer, 4 KiB | 3 writers, 4 KiB | 3 writers, 64 KiB | 6 writers, 256 KiB |
+|---|--:|--:|--:|--:|
+| the log alone, as a floor | 226 | 313 | 374 | 886 |
+| the log, then the mark | 473 | 626 | 717 | 1,340 |
+| both writes, then both syncs | 404 | 595 | 756 | 1,820 |
+| the twin begins in the cache (`sync_file_range`) | 331 | 508 | 620 | 1,726 |
+| two goroutines | 357 | 599 | 654 | 1,777 |
+| Linux AIO, each write synced | 382 | 467 | 608 | 1,692 |
+| Linux AIO, then both syncs | 340 | 522 | 668 | 1,680 |
+
+A twin loses at 256 KiB, so only a batch of up to 64 KiB gets one. A larger batch keeps the mark.
+
+**A wrong guess.** By that table the cached twin was as good as AIO, and it needs no unsafe code, so it was built first. On real nodes it gained a third as much. It blocks in five calls where AIO blocks in two, and each such call can make Go hand its processor to another thread.
+These are two runs of lone calls, in which the designs took turns of 200 ms. The runners [write to peers themselves](runners-write-to-peers.md) in all four.
+
+| design | a commit's median, ms | a certificate's median, ms | the nodes' CPU for a round of calls, ms |
+|---|---|---|---|
+| the mark | 2.32, 2.46 | 6.40, 7.14 | 24.9, 27.8 |
+| the cached twin | 2.00, 2.23 | 6.30, 6.78 | 24.1, 26.1 |
+| the cached twin, on a second goroutine | 1.99, 2.24 | 5.93, 6.66 | 26.2, 29.4 |
+| AIO | 1.86, 2.02 | 5.66, 5.99 | 20.6, 22.0 |
+
+The CPU leaves out the kernel's workers, which finish AIO's syncs.
+
+**Whole runs in turn could not show this.** Three light drills of the mark gave certificates' medians of 11.9, 9.2 and 10.9 ms, and three of the cached twin 11.6, 7.5 and 29.7. The disk drifted more than the designs differ.
+
+## What differs from the prototype
+
+- The twins are in `last-batch` itself, behind the mark. So whatever copies, removes or protects that file covers them.
+- A start writes the twin's batch back to its own place in its own segment, and does not append it. The segment's salt keeps a twin out of another history.
+- A node with a short replica writes no twins. If an error of reading passes, the last run's twin may be the only copy of a torn batch that the summary already counts.
+- Twins begin at cluster version 8, so a node can go back to 0.7.0 until then. From then on batches have a format that 0.7.0 refuses, and the first such batch of each run gets a mark. So 0.7.0 either refuses the log or sees that it has lost its end.
+- A node tests that the kernel honours the flags of an AIO request. Without AIO, and on other systems, it makes both writes and then both syncs.
+
+## Checks and limits
+
+[The model](../model/twin.pml) has 108,000 states and eight mutants. `wal/mark_test.go` tears both writes at many places, and the simulator runs the same code, with three mutants of its own. The simulator and builds with the tag `faults` take the way without AIO.
+
+- Damage to the log's last batch *and* to its twin looks like a torn write, and is not seen. Before, that needed damage to the 16 bytes of the mark's number, so the target is larger now.
+- A small batch is written twice.
+- A tool that delays or counts `fdatasync` no longer sees most of the log's syncs, which are in `io_submit` and `io_getevents`.

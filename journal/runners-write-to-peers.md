@@ -1,0 +1,19 @@
+# The runners write to peers themselves
+
+## The problem
+
+A runner queued its frames, woke each link's goroutine, and went on to sync the log. A goroutine that is woken waits on its waker's processor until another thread takes it, so an append left late, just when the leader's own sync should have run beside the followers'.
+A prototype gained 0.25, 0.58 and 0.17 ms of a light certificate's median. Less timer slack for the workers, the first suspect, had gained 0.34, -0.02 and 0.01.
+
+## The design
+
+A flush encrypts a link's queue and makes one write that cannot block. The link's goroutine takes over if the queue has more than 64 KiB, if the socket does not take everything, or if the link is dialling or busy. So a slow peer costs a runner at most one refused write.
+
+## Its gain
+
+These are two runs of lone calls, in which the designs took turns of 200 ms (`experiments/one-sync/turns.py`). The log still had its two syncs in a row.
+
+| who writes | a commit's median, ms | a certificate's median, ms | the nodes' CPU for a round of calls, ms |
+|---|---|---|---|
+| the link's goroutine | 2.26, 2.59 | 6.85, 7.55 | 27.6, 30.3 |
+| the runner | 2.32, 2.46 | 6.40, 7.14 | 24.9, 27.8 |
