@@ -230,6 +230,41 @@ func TestAStuckLaneDropsFramesAndHoldsUpNoOther(t *testing.T) {
 	sender.reach(receiver, "on another lane")
 }
 
+// Small frames are written by the sender itself, until the sockets fill up in the middle of one.
+func TestSmallFramesToAStuckNodeBlockNobodyAndKeepTheirOrder(t *testing.T) {
+	c := newCluster(t)
+	listener := listen(t)
+	c.entry(2).PeerAddress = listener.Addr().String()
+	receiver := &endpoint{Transport: peer.New(c.config(2)), t: t, id: 2, inbox: make(chan delivery, 1<<16)}
+	const frames, size = 3000, 7001
+	stuck := make(chan struct{})
+	release := sync.OnceFunc(func() { close(stuck) })
+	defer receiver.Close()
+	defer release()
+	receiver.Serve(listener, func(from topology.NodeID, frame []byte) {
+		if len(frame) == size {
+			<-stuck
+		}
+		receiver.inbox <- delivery{from, frame}
+	})
+	sender := c.start(1)
+	sender.reach(receiver, "hello")
+	numbered := func(n int) []byte {
+		return binary.BigEndian.AppendUint32(bytes.Repeat([]byte{byte(n)}, size-4), uint32(n))
+	}
+	for n := range frames {
+		sender.Send(2, replica.LaneRaft, numbered(n))
+	}
+	release()
+	for n := 0; n < frames; {
+		if got := receiver.next().frame; bytes.Equal(got, numbered(n)) {
+			n++
+		} else if string(got) != "hello" {
+			t.Fatalf("in place of frame %d came %d bytes that end in %x", n, len(got), got[len(got)-4:])
+		}
+	}
+}
+
 func BenchmarkRoundTrip(b *testing.B) {
 	c := newCluster(b)
 	one, two := c.start(1), c.start(2)
