@@ -42,6 +42,7 @@ One entry for each design decision: the problem, the options with their figures,
 
 ## Replication and storage
 
+- [Serving only from version 7](serving-only-version-7.md)
 - [Replication is actors behind one small interface](actors.md)
 - [Every start is suspect](restart-rule.md)
 - [A clean stop leaves a farewell with its peers](farewell.md)
@@ -82,6 +83,8 @@ One entry for each design decision: the problem, the options with their figures,
 
 ## Speed
 
+- [Where the main job's time went at version 7](where-the-time-went-at-version-7.md)
+- [gRPC through net/http and Connect](grpc-through-connect.md)
 - [One set of handlers, two protocols, and batches on the hot paths](api-transport.md)
 - [The client, the front and the generator under load](hot-path.md)
 - [Drawn fleets on shared sinks: partitions, silence and what still fails](drawn-fleets-on-shared-sinks.md)
