@@ -46,6 +46,39 @@ The CPU leaves out the kernel's workers, which finish AIO's syncs.
 
 **Whole runs in turn could not show this.** Three light drills of the mark gave certificates' medians of 11.9, 9.2 and 10.9 ms, and three of the cached twin 11.6, 7.5 and 29.7. The disk drifted more than the designs differ.
 
+## The gain of what was built
+
+Three more runs of lone calls, in turns of 200 ms. In all rows but the first two, the runners write to peers themselves.
+
+| design | a commit's median, ms | a certificate's median, ms | its p99, ms | the nodes' CPU for a round, ms |
+|---|---|---|---|---|
+| the mark | 1.95, 2.37, 2.61 | 6.36, 6.89, 7.59 | 8.6, 17.7, 19.5 | 22.6, 23.5, 28.5 |
+| **AIO, by itself** | 1.81, 2.07, 2.17 | 5.52, 6.55, 6.49 | 9.7, 22.1, 17.6 | 19.7, 19.7, 22.6 |
+| the mark | 2.04, 2.11, 2.25 | 5.97, 6.89, 6.88 | 9.9, 25.8, 27.3 | 22.6, 21.7, 24.6 |
+| **AIO** | 1.73, 1.78, 1.93 | 5.27, 5.73, 5.76 | 8.7, 27.0, 15.2 | 18.1, 18.3, 20.2 |
+| both writes, then both syncs | 1.90, 2.15, 2.39 | 5.75, 6.74, 7.50 | 10.6, 28.4, 14.5 | 20.6, 21.6, 25.9 |
+| two goroutines | 1.67, 1.99, 2.21 | 5.17, 6.09, 6.82 | 8.8, 17.0, 17.7 | 21.4, 22.3, 26.9 |
+
+The p99s rest on about 130 calls each, and show no gain. The medians gain less than the prototype's did.
+
+These are whole drills in turn, of a cut of the real fleet at 16,000 effects a second. That crowds ten cores, with the edges of 0.7.0.
+
+| design | a certificate's median, ms | its p99, ms | an effect's median, ms | CPU for each effect, µs |
+|---|---|---|---|---|
+| the mark | 60, 49, 48 | 130, 128, 150 | 614, 221, 155 | 316, 333, 311 |
+| **AIO, by itself** | 24, 29, 20 | 70, 149, 61 | 96, 97, 50 | 350, 358, 367 |
+| the mark, earlier | 29, 40 | 90, 86 | 113, 132 | 325, 349 |
+| the cached twin, in turn with that | 33, 41 | 88, 109 | 137, 159 | 342, 337 |
+
+AIO halves the median there, probably because a thread [waits for a core](threads-wait-while-cores-idle.md) after each call that blocks. It also costs 7 to 18% more CPU for each effect, probably because quicker commits make more and smaller rounds.
+
+## What AIO costs
+
+**A killed node's connections close about 75 ms later.** In nine kills each, they closed after 5 to 25 ms without AIO, and after 88 to 108 ms with it. Linux seems to wait for the end of a process's AIO context before it closes its files.
+Followers campaign when those connections close, so the failover after a crash of the process is that much slower. A handover, and a failover after a machine's loss, do not wait for that.
+
+Two goroutines do not have this cost, and need no unsafe code (`experiments/one-sync/goroutine.patch`). AIO was kept, because every commit gains and crashes are rare. io_uring was not tried, since many containers forbid it.
+
 ## What differs from the prototype
 
 - The twins are in `last-batch` itself, behind the mark. So whatever copies, removes or protects that file covers them.

@@ -17,3 +17,12 @@ These are two runs of lone calls, in which the designs took turns of 200 ms (`ex
 |---|---|---|---|
 | the link's goroutine | 2.26, 2.59 | 6.85, 7.55 | 27.6, 30.3 |
 | the runner | 2.32, 2.46 | 6.40, 7.14 | 24.9, 27.8 |
+
+With [one wait for each commit](one-wait-for-each-commit.md), three more runs gave these.
+
+| who writes | a commit's median, ms | a certificate's median, ms | the nodes' CPU for a round of calls, ms |
+|---|---|---|---|
+| the link's goroutine | 1.81, 2.07, 2.17 | 5.52, 6.55, 6.49 | 19.7, 19.7, 22.6 |
+| the runner | 1.73, 1.78, 1.93 | 5.27, 5.73, 5.76 | 18.1, 18.3, 20.2 |
+
+On crowded cores the gain is within the noise. Three whole drills at 16,000 effects a second gave certificates' medians of 24, 29 and 20 ms with the goroutine, and 21, 27 and 20 with the runner. Two earlier pairs went the other way, 33 and 41 against 38 and 57.

@@ -9,7 +9,8 @@ import (
 )
 
 // queue gives the kernel two synced writes in one call of its asynchronous I/O. Two threads, and every way that
-// blocks in several calls, were slower: see journal/one-wait-for-each-commit.md.
+// blocks in several calls, were slower. The price is that a killed process keeps its connections open for about
+// 75 ms more. See journal/one-wait-for-each-commit.md.
 type queue struct {
 	// context is 0 if the system has refused one.
 	context  uintptr
