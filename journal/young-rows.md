@@ -37,6 +37,22 @@ A period counted in checkpoints follows each partition's own rate, and needs no 
 
 A node has at most sixteen such budgets, so its start takes at most about 3.6 s more of processor time. We extrapolated that figure. Followers index their young rows, so a failover has nothing to build.
 
+## In the drill
+
+`rootfence drill experiments/young-sinks/workloads/quarter.json` ran for 50 s at 37,500 effects a second, on ten cores of a crowded machine. Figures are the three sinks' profiles in µs an effect, and the generator was late in every run.
+
+| | before | with young rows |
+|---|---|---|
+| checkpoints, Pebble's flushes and compactions, leaves, searches and the mover | 6.2, 6.9 | 3.5, 3.6 |
+| all of the sinks | 57.4, 75.2 | 69.5, 60.1 |
+| the generator's lateness at p99, ms | 4,530; 23 | 12; 165 |
+| the cluster's memory, GiB | 5.3, 5.2 | 5.7, 5.9 |
+
+The totals prove nothing, since a run that falls behind makes larger batches and costs less. The first row flatters young rows a little, because most partitions had not yet reached their turn to file.
+The benchmark above covers whole periods. No run had a violation or a failed effect.
+
+In `restart.json`, a sink was killed after 46 s and 1.7 million rows. The longest outage was 74 ms, and no effect failed. Its three logs had their leaders 1.2 to 1.5 s after it began to serve again. That was one run.
+
 ## The traps
 
 - **An older program would ignore the copies, and lose their rows.** So none is written below version 8, and a store that has any has ledger format 3, which 0.7.0 refuses.
@@ -47,3 +63,6 @@ A node has at most sixteen such budgets, so its start takes at most about 3.6 s 
 - **A filing needs disk before the copies are gone,** so young rows count in the node's reserve.
 - **A start may file before it has applied an entry,** so it sets `RowsMove` itself.
 - **The index's secret came from the signing key until the first filing.** A copying checkpoint now stores it too.
+- **A start needs the copies, so their decay costs the replica,** as the log's does. If all three replicas have a damaged copy, the group stops, where three damaged chunks would not stop it.
+  `three-decays-stop-group.py` showed us this, because its one root's large results stayed young. Copying those spared no key and wrote each byte twice, so a ledger whose average root fills a chunk now files.
+  That case passes unchanged, but a wide partition still has the risk for the rows of its last 17 checkpoints.

@@ -26,14 +26,24 @@ func keysWith(db store.Reader, prefix byte) (n int) {
 	return n
 }
 
-func TestRowsStayYoungUntilTheBudgetIsFullOrTheLedgerIsQuiet(t *testing.T) {
+func TestRowsStayYoungOnlyWhileThatPays(t *testing.T) {
 	db := memoryDB(t)
 	l := Open(db, 1<<20, secret)
 	for _, step := range []struct {
-		rows  int
-		young bool
-	}{{100, true}, {100, true}, {10_000, false}, {100, true}, {1, false}, {100, true}, {0, false}} {
-		appendRows(l, bigRoot, int(l.Rows()), int(l.Rows())+step.rows)
+		roots, rows int
+		young       bool
+	}{
+		{10, 10, true}, {10, 10, true}, {1000, 10, false}, // The budget is full.
+		{10, 10, true}, {1, 1, false}, {10, 10, true}, {0, 0, false}, // It is quiet.
+		{1, 20, true}, {1, 200, false}, // The root fills a chunk.
+	} {
+		for i := range step.roots {
+			root := bigRoot
+			if i > 0 {
+				root = ident.NewRoot(fmt.Sprint("run-", i), 1)
+			}
+			appendRows(l, root, int(l.Rows()), int(l.Rows())+step.rows)
+		}
 		saveWithin(t, db, l, testBudget)
 		// Release 0.7.0 refuses any format above 2, and would not see the copies.
 		record, _ := db.Get(metaKey)

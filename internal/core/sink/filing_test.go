@@ -14,9 +14,9 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// payTen is enough for a partition not to be quiet.
-func payTen(w *coretest.World, c ident.Carrier, prefix string) {
-	for i := range 10 {
+// paySome is enough for a partition not to be quiet, and too little to fill a chunk between two turns.
+func paySome(w *coretest.World, c ident.Carrier, prefix string) {
+	for i := range 5 {
 		w.Expect(coretest.Commit(c, fmt.Sprint(prefix, "-", i)), sink.Recorded)
 	}
 }
@@ -25,7 +25,7 @@ func payTen(w *coretest.World, c ident.Carrier, prefix string) {
 func filings(w *coretest.World, c ident.Carrier, checkpoints int) (filed []int) {
 	g := w.Groups[w.Layout.Partition("pay", c.Home()).ID]
 	for i := range checkpoints {
-		payTen(w, c, fmt.Sprint(w.Now))
+		paySome(w, c, fmt.Sprint(w.Now))
 		checkpoint := g.Machine.Checkpoint()
 		w.Must(g.DB.Commit(checkpoint.Write))
 		if checkpoint.Done(); !ledger.HasYoungRows(g.DB) {
@@ -53,7 +53,7 @@ func TestNoRowStaysYoungBeforeVersionEight(t *testing.T) {
 func TestTheFullSweepOfANewKeyCopiesRowsThatWereYoung(t *testing.T) {
 	w := newArchivingWorld(t)
 	c := w.Carrier(w.Root("r", 0, "pay"), "c", "pay")
-	payTen(w.World, c, "old")
+	paySome(w.World, c, "old")
 	w.Run(4 * archiveAfter)
 	signer := w.Signers["pay"]
 	signer.KeyID = "new"
