@@ -34,12 +34,39 @@ They bypassed all shedding: in a fivefold peak the certificate's p99 was 202 ms 
 
 ## What each step gained
 
-The measurements are under way.
+These drills had `real-fleet`'s mix, 5,000 roots, 4,000 connections and three edges, on ten cores of a machine whose other cores were crowded. The same work cost up to twice what it had in the prototypes' runs, so compare only within a row.
+In a mixed drill each edge was another build. Figures are µs of an edge's CPU for an effect.
+
+| drill | 87737a38 | heads and JSON with no message | and the loops' links | and proxied calls, with the cheaper checks |
+|---|--:|--:|--:|--:|
+| mixed, 15,000 a second | | 144.9 | 126.5 | 120.1 |
+| the same | 132.5 | 132.3 | | 105.0 |
+| the same | | 154.3 | | 128.3 |
+| one after the other, 20,000 | | 106.8 | 93.9, 98.8 | 86.1 |
+| one after the other, 15,000 | | 143.7, and one run collapsed | | 119.1, 124.3 |
+| mixed, 12,000 proxied calls alone | | 280.8 | 276.0 | 248.9 |
+
+**So an edge saves about a fifth, where the prototypes saved half.** The links save about a tenth, the proxied calls 5 to 10%, and the first step showed no gain. The cheaper checks were not timed by themselves.
+System calls are now 45% of an edge's time, and the largest part is the one write to each caller. The proxy's handler is half of a proxied call, with no step that stands out: the coroutine keeps all its allocations, which the prototype's steps did not.
+No run broke a promise. Letting the beat begin at 16 open calls in place of 64 gave 122.9 against 128.3 in one mixed drill, which is too little to make small fleets wait.
+
+At 200 calls a second, a call took 2.14 and 2.77 ms at the median, against 2.40 and 2.74 before the links. Its p99 was 5.4 and 7.0, against 4.5 and 6.3.
+
+**A deep peak went worse.** It had five times the calm 10,000 effects a second for 8 s, which is about twice what the ten cores carry. Both builds fell into the HTTP callers' loop of timeouts and handshakes.
+
+| build | effects confirmed, of 550,580 | the generator's lateness at p99, s | certificate p99, ms |
+|---|--:|--:|--:|
+| before the links | 468,627 and 502,223 | 2.2 and 0.8 | 213 and 68 |
+| all steps | 422,577 and 480,361 | 2.4 and 5.1 | 217 and 125 |
+
+The leaders' credit was not among the common refusals in any of these runs, so only its tests show what it does.
 
 ## Waits
 
 The prototypes' calls averaged 53 ms before a collapse, while seven cores idled and about 24 threads waited for one. We suspected the beats: all edges sent to all nodes at the same instant of each 4 ms, so all nodes ran at once, and then all edges.
 Each node's beat now has a phase of its own, which all edges share. **This has not been measured at full size, and the cause is still only a suspicion.**
+
+On ten cores that were 85% busy, an edge's threads waited for a core three to six times as long as they ran: 450 µs for an effect with all steps, against 710 before the links. An edge gives way to the nodes on purpose, so each change of thread costs it such a wait.
 
 A busy loop also reads a node's answer only at its next tick, which adds half a millisecond on average, and a proxied call has three such answers. So a loop with at most 8 calls open does not tick, and one with at most 64 does not wait for the beat.
 

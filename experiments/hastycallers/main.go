@@ -56,7 +56,7 @@ func main() {
 	ctx, began := context.Background(), time.Now().Add(2*time.Second)
 	api := rpcserver.New(rpcserver.Config{
 		Life: ctx, Door: intake.NewDoor(backend{began.Add(time.Second)}),
-		Observe: func(string, error) {}, Singles: func() bool { return true },
+		Observe: func(string, error) {}, Singles: true,
 		Callers: rpcserver.Callers{ByKey: func(string) connlimit.Caller { return connlimit.Caller{Name: "pool"} }},
 	})
 	apiv1.RegisterSinkServer(api, apiv1.UnimplementedSinkServer{})

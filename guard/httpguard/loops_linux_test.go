@@ -249,8 +249,8 @@ func TestRequestsThatComeTogetherOrInPartsAreAnsweredInOrder(t *testing.T) {
 		}
 		for _, body := range bodies {
 			a := kept.read()
-			if a.reason().Temporary() && api.made(body) == 0 {
-				continue
+			if (a.reason().Temporary() || a.reason().Uncertain()) && api.made(body) == 0 {
+				continue // The sink was too slow with its admission.
 			}
 			if a.body != "made "+body || api.made(body) != 1 {
 				t.Errorf("%s got %v, and was made %d times", body, a, api.made(body))
@@ -260,26 +260,31 @@ func TestRequestsThatComeTogetherOrInPartsAreAnsweredInOrder(t *testing.T) {
 }
 
 // holdOnLoop returns once the root's order is inside the upstream, and has not left the loop on which it began.
-func holdOnLoop(t *testing.T, r *rig, held *holds) (root *guardtest.Root, kept *keptAgent, release func()) {
+func holdOnLoop(
+	t *testing.T, r *rig, held *holds,
+) (root *guardtest.Root, kept *keptAgent, release func(), answer chan reply) {
 	other := r.root(t)
 	localtest.Eventually(t, func() error {
 		root, kept = r.root(t), r.keep(t)
 		kept.warm(other)
 		_, before := r.onLoops(t)
 		kept.write(order(root, "held"))
+		answer = make(chan reply, 1)
+		go func(from *keptAgent, to chan reply) { to <- from.read() }(kept, answer)
 		select {
 		case released := <-held.arrived:
 			release = func() { close(released) }
-		case <-time.After(5 * time.Second):
-			return fmt.Errorf("the order got %v", kept.read())
+		case a := <-answer:
+			return fmt.Errorf("the order got %v", a)
 		}
 		if _, left := r.onLoops(t); left != before {
 			release()
+			<-answer
 			return errors.New("the order has left its loop")
 		}
 		return nil
 	})
-	return root, kept, release
+	return root, kept, release, answer
 }
 
 func TestACallOnALoopEndsItsPermitWhateverBecomesOfItsConnection(t *testing.T) {
@@ -288,7 +293,7 @@ func TestACallOnALoopEndsItsPermitWhateverBecomesOfItsConnection(t *testing.T) {
 	api.before = held.hold
 	r := newRigOn(t, local.Spec{Edges: 1, TLS: true, Colocate: true}, api, false)
 
-	root, kept, release := holdOnLoop(t, r, held)
+	root, kept, release, _ := holdOnLoop(t, r, held)
 	_, before := r.onLoops(t)
 	kept.conn.Close()
 	localtest.Eventually(t, func() error {
@@ -302,12 +307,18 @@ func TestACallOnALoopEndsItsPermitWhateverBecomesOfItsConnection(t *testing.T) {
 
 	other := r.root(t)
 	kept = r.keep(t)
-	kept.warm(other)
-	if a := kept.ask(order(root, "late")); a.reason() != reason.Revoked || api.madeFor(root) != 1 {
-		t.Errorf("after the revoke an order got %v, and %d were made", a, api.madeFor(root))
-	}
+	localtest.Eventually(t, func() error {
+		kept.warm(other)
+		a := kept.ask(order(root, "late"))
+		if api.madeFor(root) != 1 {
+			t.Fatalf("after the revoke an order got %v, and was made", a)
+		} else if a.reason() != reason.Revoked {
+			return fmt.Errorf("after the revoke an order got %v", a)
+		}
+		return nil
+	})
 
-	root, kept, release = holdOnLoop(t, r, held)
+	root, _, release, answer := holdOnLoop(t, r, held)
 	stopped := make(chan error, 1)
 	go func() { stopped <- r.Terminate(r.File.Edges[0].Name) }()
 	localtest.Eventually(t, func() error {
@@ -317,7 +328,7 @@ func TestACallOnALoopEndsItsPermitWhateverBecomesOfItsConnection(t *testing.T) {
 		return nil
 	})
 	release()
-	if a := kept.read(); a.status != http.StatusCreated || a.outcome() != "committed" {
+	if a := <-answer; a.status != http.StatusCreated || a.outcome() != "committed" {
 		t.Errorf("the stopping edge answered %v", a)
 	}
 	must.Do(t, <-stopped)

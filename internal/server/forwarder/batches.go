@@ -69,7 +69,7 @@ func (k *link) batchFor(key, service string, kind framing.Kind) *batch {
 }
 
 func (f *Forwarder) sendDue(now time.Time) {
-	onBeats, wall := f.loop.IsBusy() && f.open > manyCalls, wallClock(now)
+	onBeats, wall := f.loop.IsBusy() && f.loop.Open() > manyCalls, wallClock(now)
 	f.filling = slices.DeleteFunc(f.filling, func(k *link) bool {
 		// A clock that was set back holds nothing up.
 		if k.isFilling = onBeats && k.purpose == work && wall < k.dueAt && k.dueAt-wall <= beat; !k.isFilling {

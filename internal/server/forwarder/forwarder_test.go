@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/base/readloop"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/reason"
@@ -112,7 +113,8 @@ func TestALinkThatEndsSendsNoCallTwice(t *testing.T) {
 		if a, b := r.await(sent), r.await(unsent); a != want || b != "unsent" || len(r.arrivals) > 0 {
 			t.Errorf("the calls got %q and %q, and the nodes %d more", a, b, len(r.arrivals))
 		}
-		if r.warm(request{}).conn == link || r.open != 0 {
+		r.until("the link has closed", func() bool { return r.open == 0 })
+		if r.now = r.now.Add(redialAfter); r.warm(request{}).conn == link || r.open != 0 {
 			t.Errorf("the link was not opened anew, or %d calls are open", r.open)
 		}
 	}
@@ -125,19 +127,26 @@ func TestACallAtASilentLeaderIsGivenUpAndItsLateAnswerReachesNobody(t *testing.T
 	r.leader.Store(2)
 	stuck := r.call(request{name: "stuck"})
 	first := r.arrival()
-	if got := r.await(stuck); got != string(reason.OutcomeUnknown) {
+	r.until("the call is given up", func() bool {
+		r.now = time.Now()
+		return stuck.got() != ""
+	})
+	if got := stuck.got(); got != string(reason.OutcomeUnknown) {
 		t.Fatalf("the call got %q", got)
 	}
-	r.until("the new leader is used", func() bool { return r.warm(request{}).node == 2 })
+	r.until("the new leader is used", func() bool {
+		_ = r.client.CheckReach(t.Context(), func() {})
+		return r.complete(request{}).node == 2
+	})
 
 	// The old leader comes back, and the link's one slot gets another call.
 	r.paused.Store(0)
 	r.leader.Store(1)
 	_, _ = first.conn.Write(framing.Append(nil, framing.Pong, 0, nil))
 	r.until("the old leader is used", func() bool {
-		_ = r.client.RefreshMap(t.Context())
+		r.now = r.now.Add(client.WatchTick)
 		_ = r.client.CheckReach(t.Context(), func() {})
-		return r.warm(request{}).conn == first.conn
+		return r.complete(request{}).conn == first.conn
 	})
 	next := r.call(request{name: "next"})
 	second := r.arrival()
@@ -160,7 +169,7 @@ func (r *rig) strain(service string, err error) {
 	}
 	step := func(by time.Duration) {
 		r.until("no ping is under way", func() bool { return !r.isPinging() })
-		r.skew += by
+		r.now = r.now.Add(by)
 	}
 	step(5 * lateAfter)
 	for i := range lastingPeriods + 2 {

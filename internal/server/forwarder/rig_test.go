@@ -36,9 +36,8 @@ type rig struct {
 	cluster  *apiv1.ClusterMap
 	arrivals chan arrival
 
-	// The loop's clock is ahead by skew.
+	// now moves only when the test moves it.
 	now    time.Time
-	skew   time.Duration
 	busy   bool
 	posted chan func()
 	wires  []*wire
@@ -60,7 +59,7 @@ func (a arrival) answer(err error) {
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{t: t, arrivals: make(chan arrival, 1<<14), posted: make(chan func(), 16), now: time.Now()}
+	r := &rig{t: t, arrivals: make(chan arrival, 1<<14), posted: make(chan func(), 16)}
 	r.cluster = &apiv1.ClusterMap{
 		ClusterId: "0000000000000000", Version: 1, ClusterVersion: 7,
 		Services: []*apiv1.Service{{Name: "pay"}, {Name: "mail", External: true}},
@@ -86,6 +85,7 @@ func newRig(t *testing.T) *rig {
 	}
 	r.leader.Store(1)
 	c := must.Get(client.New(t.Context(), client.Config{URLs: []string{r.cluster.Nodes[0].Url}}))
+	r.now = time.Now()
 	r.Forwarder, r.door = New(r, c, new(Counts)), intake.NewDoor(r)
 	t.Cleanup(func() {
 		r.Stop()
@@ -170,7 +170,6 @@ func (w *wire) Release() (net.Conn, []byte) { return w.Conn, nil }
 
 // read is the part of a pass that writes no batch.
 func (r *rig) read() {
-	r.now = time.Now().Add(r.skew)
 	for _, w := range r.wires {
 		if w.ready != nil {
 			w.ready()
@@ -255,16 +254,22 @@ func (r *rig) call(q request) *caller {
 	return from
 }
 
+// complete makes a call, and has it answered.
+func (r *rig) complete(q request) arrival {
+	q.name = "complete"
+	c := r.call(q)
+	a := r.arrival()
+	a.answer(nil)
+	r.await(c)
+	return a
+}
+
 // warm makes calls until one has taken the loop's link, and returns that one.
 func (r *rig) warm(q request) (a arrival) {
 	r.t.Helper()
-	q.name = "warm"
 	before := r.counts.Direct.Load()
 	r.until("the link serves", func() bool {
-		c := r.call(q)
-		a = r.arrival()
-		a.answer(nil)
-		r.await(c)
+		a = r.complete(q)
 		return r.counts.Direct.Load() > before
 	})
 	return a

@@ -85,7 +85,7 @@ func serveMirror(t testing.TB, hot bool, held chan func()) *mirror {
 	}
 	life, m := t.Context(), &mirror{address: listener.Addr().String(), held: held}
 	api := rpcserver.New(rpcserver.Config{
-		Life: life, Door: intake.NewDoor(m), Observe: func(string, error) {}, Singles: func() bool { return true },
+		Life: life, Door: intake.NewDoor(m), Observe: func(string, error) {}, Singles: true,
 	})
 	m.api = api
 	apiv1.RegisterSinkServer(api, apiv1.UnimplementedSinkServer{})
