@@ -141,6 +141,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [What survives a retry in each framework](what-survives-a-retry.md)
 - [Slots for subgraphs](slots-for-subgraphs.md)
 - [The program names its writes](the-program-names-its-writes.md)
+- [A saved subgraph goes on only under its owner](a-subgraph-keeps-its-owner.md)
 - [The MCP gateway uses the SDK, and watches the wire beneath it](mcp-gateway.md)
 - [The MCP gateway relays JSON-RPC itself](mcp-relay.md)
 - [What the adapters still got wrong](what-the-adapters-still-got-wrong.md)

@@ -43,6 +43,7 @@ All eighteen cases are right, and so are three more: failed-write-gives-key-to-o
 The scripts' rig now tries each write without its key first, and its API counts a second carrier's repeat as a second order. An API that obeyed every key would have hidden a wrong carrier, since keys no longer contain the carrier's path.
 
 Five fixed cases fail again, because the deleted code had also mended LangGraph. It finds a node's subgraphs by their order, as in resumed-delegates-swap-subgraphs and three others, and in Python it can give an earlier answer to a later question, as in retried-subgraph-takes-earlier-yes.
+The first fault let a stopped agent's call commit, so [it is now refused](a-subgraph-keeps-its-owner.md).
 The integration tests that expected the mended answers now compare each graph in a run with the same graph outside one.
 
 A key is only as good as its source. Two scripts made theirs inside the retried subgraph, and ordered twice in the prototype. One now makes its number in the parent graph. In the other the model words the order anew, so the retry gets `KEY_REUSED`.

@@ -1,6 +1,6 @@
 # A delegate that is named after the job's attempt gets INVALID in the retry
 
-Status: fixed.
+Status: fixed. The guide no longer advises such a name, and [it is now refused at once](../../a-subgraph-keeps-its-owner.md). The rest describes the time before that.
 
 **Found by** a tester of the adapters, in Python and TypeScript. The guide of queues advises a `delegate` whose name has the attempt's number, and advises to resume a thread. A node did both. Its subgraph failed once before any write, and the retry waited 10 s and got `INVALID`, so the order was never made.
 

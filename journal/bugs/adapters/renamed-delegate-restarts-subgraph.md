@@ -1,6 +1,6 @@
 # A resumed subgraph repeats its finished writes if its delegate has another name
 
-Status: fixed, since [the program names its writes](../../the-program-names-its-writes.md). The rest describes the time before that.
+Status: fixed, since [a resumption under another name is refused](../../a-subgraph-keeps-its-owner.md). The rest describes the time before that.
 
 **Found by** a tester of the adapters, in Python and TypeScript. A node put a request's number in its delegate's name. The delegate's subgraph ordered tea in one node, and waited in the next. The resumption ordered tea again. In TypeScript the approved write was not made either. With 0.6.0 a node that had reached its checkpoint did not run again. The guide has since gained a rule that delegates keep their names, but a program that worked now repeats an effect with no error.
 

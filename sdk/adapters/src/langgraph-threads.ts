@@ -1,9 +1,10 @@
 // Reads whether a graph's thread can go on, since a run that is finished while its thread waits could be sealed.
-// LangGraph has no hook at a graph's start, so importing this wraps that method. It passes on all that it is given.
+// LangGraph has no hook at a graph's start, so importing this wraps that method.
 import { mergeConfigs } from "@langchain/core/runnables";
 import { type BaseCheckpointSaver, getConfig } from "@langchain/langgraph";
 import { Pregel } from "@langchain/langgraph/pregel";
 import { ambient, current, RootfenceError, type Work } from "rootfence";
+import { ownerSettings } from "./langgraph-owners.js";
 import { within } from "./within.js";
 
 type Compiled = typeof Pregel.prototype;
@@ -12,7 +13,7 @@ type Options = Parameters<Compiled["_streamIterator"]>[1];
 /** For stored data: the adapter of 0.7.0 listed a node with this prefix in each checkpoint. */
 const oldMark = "__rootfence_graph_";
 
-async function* watched(graph: Compiled, options: Options, work: Work, begin: () => AsyncIterable<unknown>) {
+async function* watched(graph: Compiled, input: unknown, options: Options, work: Work) {
   const settings = mergeConfigs(getConfig(), graph.config, options).configurable ?? {};
   const { thread_id, __pregel_checkpointer = graph.checkpointer, __pregel_scratchpad } = settings;
   const saver: BaseCheckpointSaver | boolean | undefined = graph.checkpointer !== false && __pregel_checkpointer;
@@ -31,12 +32,13 @@ async function* watched(graph: Compiled, options: Options, work: Work, begin: ()
     }
     work.setWaiting(`thread ${thread_id}`, true);
   }
-  yield* within((call) => work.run(call), begin());
+  const start = { nodes: Object.keys(graph.nodes), input, saver: typeof saver === "object" ? saver : undefined };
+  const configurable = { ...options?.configurable, ...ownerSettings(start, settings, work.path) };
+  yield* within((call) => work.run(call), plain.call(graph, input, { ...options, configurable }));
   if (hasThread) work.setWaiting(`thread ${thread_id}`, (await graph.getState(latest)).tasks.length > 0);
 }
 
 const plain = Pregel.prototype._streamIterator;
 Pregel.prototype._streamIterator = function (input, options) {
-  const begin = () => plain.call(this, input, options);
-  return ambient.getStore() ? watched(this, options, current(), begin) : begin();
+  return ambient.getStore() ? watched(this, input, options, current()) : plain.call(this, input, options);
 };

@@ -1,16 +1,17 @@
 # mark: fixed
 """A node names its delegate after the present request. The delegate's subgraph orders, waits, and is resumed.
+The new name would escape a stop of the first, so it must be refused. A resumption under the first name then goes on.
 
 The control keeps the name.
 """
 
-from rig import main
+from rig import CONTROL, main
 
 JAVASCRIPT = """
 import { Annotation, Command, interrupt, MemorySaver, START, StateGraph } from "@langchain/langgraph";
 import { current } from "rootfence";
 import { fencedNode } from "rootfence/langgraph";
-import { control, inRun, main, order } from "./shared.mjs";
+import { control, inRun, main, order, report } from "./shared.mjs";
 
 const State = Annotation.Root({ item: Annotation() });
 const config = { configurable: { thread_id: "1" } };
@@ -21,10 +22,13 @@ const checkout = new StateGraph(State)
     more: fencedNode(async () => (await order(interrupt("more?")), {})),
   })
   .addEdge(START, "buy").compile();
-const shop = (state) => current().delegate(`buyer ${control ? 0 : requests++}`, () => checkout.invoke(state));
+const shop = (state) => current().delegate(`buyer ${control ? 0 : requests++ % 2}`, () => checkout.invoke(state));
 const graph = new StateGraph(State).addNode("shop", fencedNode(shop)).addEdge(START, "shop").compile({ checkpointer: new MemorySaver() });
 await main(async () => {
-  for (const input of [{ item: "" }, new Command({ resume: "milk" })]) await inRun(() => graph.invoke(input, config));
+  const invoke = (input) => inRun(() => graph.invoke(input, config));
+  await invoke({ item: "" });
+  if (!control) await report(await invoke(new Command({ resume: "milk" })).then(() => "done", (error) => error.reason));
+  await invoke(new Command({ resume: "milk" }));
   return "done";
 });
 """
@@ -39,7 +43,7 @@ from shared import *
 
 State = TypedDict("State", {"item": object})
 config = {"configurable": {"thread_id": "1"}}
-requests = iter(range(9))
+requests = iter([0, 1, 0])
 
 def buy(state):
     order("tea")
@@ -55,10 +59,18 @@ def shop(state):
 
 graph = StateGraph(State).add_node("shop", fenced_node(shop)).add_edge(START, "shop").compile(InMemorySaver())
 
+def invoke(input):
+    with run():
+        graph.invoke(input, config)
+
 def whole():
-    for input in ({"item": ""}, Command(resume="milk")):
-        with run():
-            graph.invoke(input, config)
+    invoke({"item": ""})
+    if not CONTROL:
+        try:
+            invoke(Command(resume="milk"))
+        except Error as error:
+            report(error.reason)
+    invoke(Command(resume="milk"))
     return "done"
 
 main(whole)
@@ -70,8 +82,8 @@ def play(rig):
     for name, start, source in [("ts", rig.javascript, JAVASCRIPT), ("py", rig.python, PYTHON)]:
         rig.reset()
         result = start(source, TOKEN=rig.root(name)).result()
-        wrong |= rig.orders != ["tea", "milk"]
-        saw.append(f"{name}: the run got {result}, and the API has {rig.orders}")
+        wrong |= rig.orders != ["tea", "milk"] or result != "done" or rig.events != ([] if CONTROL else ["INVALID"])
+        saw.append(f"{name}: the run got {rig.events} and then {result}, and the API has {rig.orders}")
     return wrong, "; ".join(saw)
 
 

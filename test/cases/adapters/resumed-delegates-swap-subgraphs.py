@@ -1,6 +1,7 @@
-# mark: open
+# mark: fixed
 """A node runs two agents with checkpoints, each in a named delegate. The second orders, and waits for a person.
-A new process resumes the thread: without the first agent, or in the other order.
+A new process resumes the thread: without the first agent, or in the other order. That must be refused with no order,
+and a resumption with both in their order must then go on.
 
 The control keeps both agents and their order.
 """
@@ -31,8 +32,8 @@ async function shop() {
 }
 const graph = new StateGraph(MessagesAnnotation).addNode("shop", fencedNode(shop)).addEdge(START, "shop").compile({ checkpointer });
 await main(async () => {
-  await inRun(() => graph.invoke(variant === "resume" ? new Command({ resume: "jam" }) : { messages: "shop" }, { configurable: { thread_id: "1" } }));
-  writeFileSync("saved", serialize({ storage: checkpointer.storage, writes: checkpointer.writes }));
+  await inRun(() => graph.invoke(variant === "resume" ? new Command({ resume: "jam" }) : { messages: "shop" }, { configurable: { thread_id: "1" } }))
+    .finally(() => writeFileSync("saved", serialize({ storage: checkpointer.storage, writes: checkpointer.writes })));
   return "done";
 });
 """
@@ -66,9 +67,11 @@ def whole():
         start = Command(resume="jam")
         for name, saved in pickle.loads(file.read_bytes()).items():
             getattr(saver, name).update(saved)
-    with run():
-        graph.invoke(start, {"configurable": {"thread_id": "1"}})
-    file.write_bytes(pickle.dumps({name: dict(getattr(saver, name)) for name in ("storage", "writes", "blobs")}))
+    try:
+        with run():
+            graph.invoke(start, {"configurable": {"thread_id": "1"}})
+    finally:
+        file.write_bytes(pickle.dumps({name: dict(getattr(saver, name)) for name in ("storage", "writes", "blobs")}))
     return "done"
 
 main(whole)
@@ -82,10 +85,14 @@ def play(rig):
             token = rig.root(f"{name}{number}")
             rig.reset()
             start(source, "begin", TOKEN=token, ITEMS="tea milk").result()
-            result = start(source, "resume", TOKEN=token, ITEMS="tea milk" if CONTROL else items).result()
+            if not CONTROL:
+                refusal = start(source, "resume", TOKEN=token, ITEMS=items).result()
+                wrong |= refusal != "INVALID" or rig.orders != ["tea", "milk"]
+                saw.append(f"{name}, {items}: the run got {refusal}, and the API has {rig.orders}")
+            result = start(source, "resume", TOKEN=token, ITEMS="tea milk").result()
             buyers = len(rig.carriers(f"{name}{number}", "buyer"))
             wrong |= rig.orders != ["tea", "milk", "jam"] or buyers != 2
-            saw.append(f"{name}, {items}: the run got {result}, with {buyers} buyers, and the API has {rig.orders}")
+            saw.append(f"in their order, the run got {result}, with {buyers} buyers, and the API has {rig.orders}")
     return wrong, "; ".join(saw)
 
 

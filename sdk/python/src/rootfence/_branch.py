@@ -55,6 +55,8 @@ class Branch:
     def __init__(self, tree: Tree, origin: "str | tuple[Branch, CarrierSpec]") -> None:
         self.tree = tree
         self.root: str = parse_token(origin).carrier.rpartition("/")[0] if isinstance(origin, str) else origin[0].root
+        self.path: str = "" if isinstance(origin, str) else f"{origin[0].path}{origin[1].name}\n"
+        """The names that lead to it from the token that was given, each on a line."""
         self._origin = origin
         self._tasks: dict[str, Branch] = {}
         self._token = ""
