@@ -43,4 +43,9 @@ So each child of the old kind changes the marker's name, and a run changes over 
 The handing on of signals, the refusal of updates and the reflection are deleted. A run that an old worker has left in the last task of such a close drops the signals of that moment.
 
 Ten histories that the workers of 0.7.0 recorded are in test/integration/temporal/testdata. The case upgrade-loses-held-detached-child hands a run with a held child from such a worker to a new one, in both languages.
-No history covers the replay of a late close after a Go panic.
+No stored history covers a late close after a Go panic. One was tried once: a new worker replayed it for a query, and after a reset to its last task it failed the run with the same panic.
+
+## Many children at once
+
+On a crowded machine, 300 detached children in one task started within 10 s in both languages. Of 1,000, a Go worker had started 321 and 430 after 75 s, and one of 0.7.0 had started 272, since tasks timed out in both releases.
+A TypeScript worker had started 904, after one task had failed for want of a carrier. Those runs were not followed to their ends.

@@ -42,7 +42,7 @@ The SDKs' sources lost 3,080 lines and gained 800, in which the twelve files tha
 All eighteen cases are right, and so are three more: failed-write-gives-key-to-other-accounts, subgraph-that-wrote-keeps-its-bad-answer and retried-run-meets-sealed-delegate.
 The scripts' rig now tries each write without its key first, and its API counts a second carrier's repeat as a second order. An API that obeyed every key would have hidden a wrong carrier, since keys no longer contain the carrier's path.
 
-Five fixed cases fail again, because the deleted code had also mended LangGraph. It finds a node's subgraphs by their order, as in resumed-delegates-swap-subgraphs and three others, and in Python it can give an earlier answer to a later question, as in retried-subgraph-takes-earlier-yes.
+Five fixed cases fail again, because the deleted code had also mended LangGraph. It finds a node's subgraphs by their order, as in resumed-delegates-swap-subgraphs and three others, and in both languages it can give an earlier answer to a later question, as in retried-subgraph-takes-earlier-yes.
 The first fault let a stopped agent's call commit, so [it is now refused](a-subgraph-keeps-its-owner.md).
 The integration tests that expected the mended answers now compare each graph in a run with the same graph outside one.
 

@@ -95,17 +95,19 @@ async function questions(
   const reach = (place: string) => {
     if (asked.length > 0 && failures.delete(place)) throw new Error(place);
   };
+  const answers: Record<string, string> = { draft: "yes", pay: "no", tip: "never" };
+  const hear = (question: string) => heard.push(`${question} ${interrupt(question)}`);
   const ask = async () => {
     reach("before");
-    heard.push(interrupt("draft"));
+    hear("draft");
     await buy(`tea/${byId} ${isNested} ${fails}`);
     reach("between");
-    heard.push(interrupt("pay"));
+    hear("pay");
     return {};
   };
   const tip = async () => {
     reach("later");
-    heard.push(interrupt("tip"));
+    hear("tip");
     return {};
   };
   const inner = new StateGraph(MessagesAnnotation).addSequence({ ask, tip }).addEdge(START, "ask").compile();
@@ -115,7 +117,6 @@ async function questions(
     .addEdge(START, "shop")
     .compile({ checkpointer: new MemorySaver() });
   const config = { configurable: { thread_id: `${byId} ${isNested} ${fails}` } };
-  const answers: Record<string, string> = { draft: "yes", pay: "no", tip: "never" };
   let state: unknown = await graph.invoke({ messages: "shop" }, config);
   while (isInterrupted<string>(state)) {
     const [{ id = "", value = "" }] = state.__interrupt__;
@@ -124,6 +125,11 @@ async function questions(
     state = await graph.invoke(new Command({ resume: hasId ? { [id]: answers[value] } : answers[value] }), config);
   }
   assert.equal(failures.size, 0);
+  // Without ids, LangGraph can give an earlier answer.
+  if (byId === true) {
+    assert.deepEqual([...new Set(asked)], ["draft", "pay", "tip"]);
+    assert.deepEqual([...new Set(heard)], ["draft yes", "pay no", "tip never"]);
+  }
   return [...asked, ...heard];
 }
 

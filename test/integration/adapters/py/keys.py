@@ -166,14 +166,14 @@ def retried_subgraph_asks() -> None:
 
         def ask(state: MessagesState) -> None:
             reach("before")
-            heard.append(interrupt("draft"))
+            heard.append("draft " + interrupt("draft"))
             buy(f"tea/{by_id} {is_nested} {fails}")
             reach("between")
-            heard.append(interrupt("pay"))
+            heard.append("pay " + interrupt("pay"))
 
         def tip(state: MessagesState) -> None:
             reach("later")
-            heard.append(interrupt("tip"))
+            heard.append("tip " + interrupt("tip"))
 
         nodes = StateGraph(MessagesState).add_sequence([ask, tip])
         inner = nodes.add_edge(START, "ask").compile()
@@ -188,6 +188,9 @@ def retried_subgraph_asks() -> None:
             answer = {"draft": "yes", "pay": "no", "tip": "never"}[asked[-1]]
             given = Command(resume={waiting[0].id: answer} if by_id else answer)
         assert not failures
+        if by_id:  # Without ids, LangGraph can give an earlier answer.
+            TestCase().assertEqual([*dict.fromkeys(asked)], ["draft", "pay", "tip"])
+            TestCase().assertEqual([*dict.fromkeys(heard)], ["draft yes", "pay no", "tip never"])
         return asked + heard
 
     for choices in itertools.product((True, False), (True, False), ("between", "later", "before")):
@@ -214,7 +217,7 @@ def answers_with_and_without_ids() -> None:
             if question in asked and question in failures:
                 failures.clear()
                 raise ConnectionError(question)
-            heard.append(interrupt(question))
+            heard.append(f"{question}: {interrupt(question)}")
 
         def draft(state: MessagesState) -> None:
             ask("draft")
@@ -243,6 +246,9 @@ def answers_with_and_without_ids() -> None:
             answer = f"answer to {waiting.value}"
             state = invoke(Command(resume={waiting.id: answer} if has_id else answer))
         assert "__interrupt__" not in state
+        if all(by_id):  # Without ids, LangGraph can give an earlier answer.
+            TestCase().assertEqual([*dict.fromkeys(asked)], ["draft", "pay"])
+            TestCase().assertEqual([*dict.fromkeys(heard)], ["draft: answer to draft", "pay: answer to pay"])
         return asked + heard
 
     both = (True, False)
