@@ -181,10 +181,12 @@ class Queue:
     def stop(self, carrier):
         self.rig.cli("revoke", "--carrier", carrier, "--reason", "it loops", "--yes")
 
-    def verdict(self, *want):
-        """Once the jobs have ended, the table must have exactly those rows."""
+    def verdict(self, *want, cancelled=None):
+        """Once the jobs have ended, the table must have exactly those rows. `cancelled` must not pass for done."""
         states, done = self.drain(PATIENCE), sorted(self.done())
         wrong = self.accepted_unique or done != sorted(want) or not set(states) <= {"completed", "cancelled"}
+        if cancelled:
+            wrong |= self.pg.sql(f"SELECT state FROM river_job WHERE id = {cancelled['job']}") != "cancelled"
         return wrong, f"jobs: {states[:8]}; invoices: {done}; a unique job was accepted: {self.accepted_unique}"
 
     def work(self, seconds=30, **env):

@@ -21,9 +21,9 @@ def scene(rig):
     if not CONTROL:
         queue.stop(job)
         queue.insert_once(agent, "acme", key="invoice acme, again")
-    queue.insert_once(agent, "acme")
+    twin = queue.insert_once(agent, "acme")
     queue.work(0)
-    return queue.verdict("acme")
+    return queue.verdict("acme", cancelled=None if CONTROL else twin)
 
 
 run(scene)
