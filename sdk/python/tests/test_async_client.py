@@ -2,8 +2,9 @@ import asyncio
 import threading
 import unittest
 
+from support import TOKEN, ScriptedNode
+
 from rootfence import AsyncClient, Client, Error
-from rootfence._threads import in_thread
 
 
 class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
@@ -12,14 +13,25 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(missing, {"guard"})
 
     async def test_an_error_reaches_the_caller(self) -> None:
-        def refuse() -> None:
-            raise Error("REVOKED", "a test")
+        node = self.enterContext(ScriptedNode(forever="REVOKED"))
+        async with AsyncClient(node.url) as client:
+            with self.assertRaisesRegex(Error, "REVOKED"):
+                await client.commit(TOKEN, "mail", "k")
 
-        with self.assertRaisesRegex(Error, "REVOKED"):
-            await in_thread(refuse)
+    async def test_a_call_whose_connection_breaks_is_repeated_with_its_key(self) -> None:
+        node = self.enterContext(ScriptedNode(["hang up", "silence"]))
+        async with AsyncClient(node.url) as client:
+            self.assertEqual((await client.commit(TOKEN, "mail", "k", retry_for=120)).outcome, "committed")
+        self.assertGreaterEqual(len(node.requests), 3)
+        self.assertEqual({request["key"] for _, request in node.requests}, {"k"})
 
-    async def test_calls_that_wait_hold_up_no_other(self) -> None:
-        # This is more than asyncio's own pool has threads.
-        barrier = threading.Barrier(40, timeout=120)
-        arrivals = await asyncio.gather(*(in_thread(barrier.wait) for _ in range(barrier.parties)))
-        self.assertEqual(sorted(arrivals), list(range(barrier.parties)))
+    async def test_calls_that_wait_for_the_map_hold_up_no_other_client(self) -> None:
+        slow, quick, released = self.enterContext(ScriptedNode()), self.enterContext(ScriptedNode()), threading.Event()
+        slow.before_map = lambda: released.wait(120)
+        async with AsyncClient(slow.url) as waiting, AsyncClient(quick.url) as other:
+            calls = asyncio.gather(*(waiting.commit(TOKEN, "mail", "k", retry_for=120) for _ in range(4)))
+            await asyncio.sleep(0)
+            self.assertEqual((await other.commit(TOKEN, "mail", "k")).outcome, "committed")
+            self.assertFalse(calls.done())
+            released.set()
+            self.assertEqual({receipt.outcome for receipt in await calls}, {"committed"})

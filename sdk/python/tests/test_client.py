@@ -27,7 +27,7 @@ class ClientTest(unittest.TestCase):
         opener = protected_opener(TOKEN, "mail", "https://proxy.example")
         for host, gets_it in (("proxy.example", True), ("proxy.example%23.other.example", False)):
             request = Request(f"https://{host}/")
-            with mock.patch("urllib.request.HTTPSHandler.https_open", side_effect=OSError), self.assertRaises(OSError):
+            with mock.patch("socket.getaddrinfo", side_effect=OSError), self.assertRaises(OSError):
                 opener.open(request)
             self.assertEqual(request.has_header("Rootfence-token"), gets_it)
 

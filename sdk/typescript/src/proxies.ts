@@ -14,6 +14,23 @@ export const keyHeaders = [keyHeader, `X-${keyHeader}`];
 // A request waits this long before its proxy is pinged, and the proxy has as long to answer.
 const pingMs = 3000;
 const unsentCodes = ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"];
+// Node.js checks a certificate before it lets a request be written, and gives these codes only then.
+const untrustedCodes = [
+  "CERT_HAS_EXPIRED",
+  "CERT_NOT_YET_VALID",
+  "CERT_REJECTED",
+  "CERT_REVOKED",
+  "CERT_SIGNATURE_FAILURE",
+  "CERT_UNTRUSTED",
+  "DEPTH_ZERO_SELF_SIGNED_CERT",
+  "ERR_TLS_CERT_ALTNAME_INVALID",
+  "INVALID_CA",
+  "INVALID_PURPOSE",
+  "SELF_SIGNED_CERT_IN_CHAIN",
+  "UNABLE_TO_GET_ISSUER_CERT",
+  "UNABLE_TO_GET_ISSUER_CERT_LOCALLY",
+  "UNABLE_TO_VERIFY_LEAF_SIGNATURE",
+];
 
 /** The proxies of one service. Requests stay with one until it fails or falls silent. */
 export class Proxies {
@@ -40,12 +57,9 @@ export class Proxies {
     const fetch = protectedFetch(token, this.#service, ...this.#origins);
     const attempt = async () => {
       const chosen = this.#chosen;
-      const [answered, silent] = [new AbortController(), new AbortController()];
-      const signal = init.signal ? AbortSignal.any([init.signal, silent.signal]) : silent.signal;
-      this.#untilSilent(chosen, answered.signal).then(
-        () => silent.abort(new Error("the proxy is silent, and another one answers")),
-        () => {},
-      );
+      const watch = this.#origins.length > 1 ? this.#watch(chosen) : undefined;
+      const signal =
+        init.signal && watch ? AbortSignal.any([init.signal, watch.silent]) : (init.signal ?? watch?.silent);
       try {
         const response = await fetch(this.#origins[chosen] + url.pathname + url.search, { ...init, signal });
         if (response.body) signalsOf.set(response.body, [init.signal, signal]);
@@ -55,10 +69,9 @@ export class Proxies {
         if (!known || error.kind !== "final") this.#chosen = (chosen + 1) % this.#origins.length;
         if (init.signal?.aborted) return undefined;
         if (known) throw error;
-        const reason = isUnsent(error) ? "UNAVAILABLE" : "OUTCOME_UNKNOWN";
-        throw new RootfenceError(reason, `no proxy answered: ${messageOf(error)}`, error);
+        throw failureOf(error);
       } finally {
-        answered.abort();
+        watch?.end();
       }
     };
     const response = await persist(attempt, {}, { newWork: true, hasKey: hasKey(init.headers) });
@@ -66,13 +79,29 @@ export class Proxies {
     return response;
   }
 
+  /** Gives a signal that ends if the proxy falls silent. A call that is answered soon pays only for a timer. */
+  #watch(chosen: number): { silent: AbortSignal; end: () => void } {
+    const silent = new AbortController();
+    let answered: AbortController | undefined;
+    const timer = setTimeout(() => {
+      answered = new AbortController();
+      this.#untilSilent(chosen, answered.signal).then(
+        () => silent.abort(new Error("the proxy is silent, and another one answers")),
+        () => {},
+      );
+    }, pingMs);
+    const end = () => {
+      clearTimeout(timer);
+      answered?.abort();
+    };
+    return { silent: silent.signal, end };
+  }
+
   /** An API may take minutes, but a proxy that runs answers a ping at once. It rejects once the signal has ended. */
   async #untilSilent(chosen: number, signal: AbortSignal): Promise<void> {
     const origin = this.#origins[chosen] as string;
     const others = this.#origins.filter((other) => other !== origin);
-    for (;;) {
-      await sleep(pingMs, undefined, { signal });
-      if (others.length === 0) continue;
+    for (; ; await sleep(pingMs, undefined, { signal })) {
       let isSilent = true;
       const round = new AbortController();
       const heard = () => {
@@ -107,9 +136,17 @@ function ping(origin: string, signal: AbortSignal): Promise<true> {
   });
 }
 
-function isUnsent(error: unknown): boolean {
-  if (!(error instanceof Error) || afterRedirect.has(error)) return false;
-  return unsentCodes.includes((error.cause as { code?: string } | undefined)?.code ?? "");
+/** It is UNAVAILABLE only if no connection was made. Fetch says just "fetch failed", and leaves the rest to its cause. */
+function failureOf(error: unknown): RootfenceError {
+  const cause = error instanceof Error && error.cause instanceof Error ? error.cause : error;
+  const code = (cause as { code?: string } | undefined)?.code ?? "";
+  const what = messageOf(cause) || code;
+  const isUntrusted = untrustedCodes.includes(code);
+  if (afterRedirect.has(error as Error) || !(isUntrusted || unsentCodes.includes(code))) {
+    return new RootfenceError("OUTCOME_UNKNOWN", `no proxy answered: ${what}`, error);
+  }
+  const next = isUntrusted ? "check the URL, and name the CA's file in NODE_EXTRA_CA_CERTS" : "check the URL";
+  return new RootfenceError("UNAVAILABLE", `no proxy could be reached (${what}); ${next}`, error);
 }
 
 export function hasKey(headers: Headers): boolean {

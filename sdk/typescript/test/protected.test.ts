@@ -61,6 +61,26 @@ test("a form that is sent again after a 307 has the boundary that its header nam
   assert.equal((await echo.formData()).get("note"), "hello");
 });
 
+test("the token goes along in every form of a call, and never to another server", async (t) => {
+  const echo: RequestListener = async (request, response) => {
+    const { method, headers } = request;
+    response.end(`${method} ${headers["x-own"]} ${await text(request)} ${"rootfence-token" in headers}`);
+  };
+  const [proxy, other] = [await serve(t, echo), await serve(t, echo)];
+  const away = await serve(t, (_, response) => response.writeHead(302, { Location: other }).end());
+  const api = protectedFetch(token, "mail", proxy, away);
+  const init = { method: "post", body: "tea", headers: { "X-Own": "1" } };
+  for (const call of [
+    (url: string) => api(url, init),
+    (url: string) => api(new URL(url), Object.create(init)),
+    (url: string) => api(new Request(url, init)),
+    (url: string) => api(new Request(url, { method: "PUT" }), init),
+  ]) {
+    const told = await Promise.all([proxy, other, away].map(async (url) => (await call(url)).text()));
+    assert.deepEqual(told, ["POST 1 tea true", "POST 1 tea false", "GET 1  false"], `${call}`);
+  }
+});
+
 test("a name under localhost gets the token only if it resolves to loopback", async (t) => {
   const url = (await serve(t, (request, response) => response.end(request.headers.host))).replace(
     "127.0.0.1",

@@ -10,7 +10,6 @@ import contextlib
 import os
 import socket
 import subprocess
-import sys
 import threading
 import time
 
@@ -79,7 +78,7 @@ def case():
         network = rig.Network(cluster, cluster.edges)
         url, chosen = balancer(network, cluster.edges)
         os.environ["AT_ONCE"] = "1" if rig.CONTROL else "150"
-        programs = {"python": [sys.executable, "-c", PYTHON]}
+        programs = {"python": ["sdk/python/.venv/bin/python3", "-c", PYTHON]}
         if os.path.exists("sdk/typescript/dist/src/index.js"):
             programs["typescript"] = ["node", "--input-type=module", "-e", TYPESCRIPT]
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": None, "text": True, "bufsize": 1}

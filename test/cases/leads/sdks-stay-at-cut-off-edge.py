@@ -67,7 +67,7 @@ def case():
         network = rig.Network(cluster, cluster.edges)
         url, chosen = balancer(network, cluster.edges)
         urls = [edge["url"] for edge in cluster.edges] if "--urls" in sys.argv else [url]
-        programs = {"python": [sys.executable, "-c", PYTHON]}
+        programs = {"python": ["sdk/python/.venv/bin/python3", "-c", PYTHON]}
         if os.path.exists("sdk/typescript/dist/src/index.js"):
             programs["typescript"] = ["node", "--input-type=module", "-e", TYPESCRIPT]
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": None, "text": True, "bufsize": 1}

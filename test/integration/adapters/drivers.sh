@@ -22,7 +22,7 @@ install)
 
   cp -R "$top"/sdk/python/{pyproject.toml,src} source
   "$tools/python3" -m build --no-isolation --wheel --outdir dist source >/dev/null
-  python3 -m pip install --quiet --no-index --target site dist/*.whl
+  python3 -m pip install --quiet --no-index --no-deps --target site dist/*.whl
   ;;
 check)
   tsc --project package/sdk/adapters --noEmit

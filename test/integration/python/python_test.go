@@ -19,14 +19,14 @@ func useTools(t testing.TB) string {
 	return sdk
 }
 
-// install builds the wheel from a source archive, and installs it where there is nothing else.
+// install builds the wheel from a source archive, and installs it beside its dependencies.
 func install(t testing.TB) sdksuite.Driver {
 	dir := t.TempDir()
 	sdksuite.Shell(t, dir, `
 		mkdir source
 		cp -R "$1/pyproject.toml" "$1/src" source
 		python3 -m build --no-isolation --outdir dist source
-		python3 -m venv --without-pip env
+		python3 -m venv --system-site-packages --without-pip env
 		python3 -m pip --python env/bin/python install --no-index dist/*.whl
 		cp "$1/../../test/integration/python/driver.py" .
 		mypy --strict --python-executable env/bin/python driver.py`, useTools(t))

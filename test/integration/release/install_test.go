@@ -42,12 +42,12 @@ var installs = map[string]string{
 		go get "$module/guard/temporalguard@HEAD"
 		go build "$module/guard/temporalguard"`,
 	"python from git": `
-		"$3" -m pip install --quiet --no-index --no-build-isolation --target site \
+		"$3" -m pip install --quiet --no-index --no-deps --no-build-isolation --target site \
 			"git+file://$1#subdirectory=sdk/python"
 		PYTHONPATH=site "$3" -c "$(cat "$2/revoke.py.txt")"`,
 	"python from a wheel": `
 		"$3" -m build --no-isolation --wheel --outdir . "$1/sdk/python"
-		"$3" -m pip install --quiet --no-index --target site rootfence-*.whl
+		"$3" -m pip install --quiet --no-index --no-deps --target site rootfence-*.whl
 		PYTHONPATH=site "$3" -c "$(cat "$2/revoke.py.txt")"`,
 	"typescript and temporal from git": `
 		npm init --yes && npm install --no-audit "git+file://$1" @temporalio/{client,worker,workflow}@1.28.0

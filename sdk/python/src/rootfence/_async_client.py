@@ -7,7 +7,7 @@ from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from ._client import Client
-from ._threads import in_thread
+from ._steps import run_awaited, steps_of
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -18,7 +18,7 @@ def _awaited(
 ) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]]:
     @functools.wraps(method)
     async def call(self: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return await in_thread(lambda: method(self.sync, *args, **kwargs))
+        return await run_awaited(steps_of(getattr(self.sync, method.__name__), *args, **kwargs))
 
     return call
 

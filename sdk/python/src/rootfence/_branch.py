@@ -3,7 +3,7 @@
 import random
 import threading
 import uuid
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import Literal, TypeVar
@@ -11,7 +11,7 @@ from typing import Literal, TypeVar
 from ._background import log
 from ._client import CarrierSpec, Client
 from ._errors import Error
-from ._threads import pause
+from ._steps import pause, steps_of
 from ._token import AUTHORITY, parse_token
 from ._unfinished import Unfinished
 
@@ -46,7 +46,7 @@ class Tree:
     @property
     def run(self) -> str:
         """The id of the run's carrier, once it is spawned."""
-        return parse_token(self.top.token()).carrier if self.top and self.top.is_spawned else ""
+        return parse_token(self.top._token).carrier if self.top and self.top.is_spawned else ""
 
 
 class Branch:
@@ -73,19 +73,19 @@ class Branch:
         child = Branch(self.tree, (self, spec))
         return self._tasks.setdefault(repr(spec), child) if spec.kind == "task" else child
 
-    def token(self) -> str:
+    async def token(self) -> str:
         if isinstance(self._origin, str):
             return self._origin
         parent, spec = self._origin
 
-        def spawn(token: str) -> str:
+        async def spawn(token: str) -> str:
             inherited = [audience for audience in parse_token(token).audiences if audience != AUTHORITY]
             services = inherited if spec.services is INHERITED else spec.services
             if not services:
                 raise Error("INVALID", "a carrier needs services, and a root's own token names none; list them")
-            return self.tree.client.spawn(token, replace(spec, services=services))[0].token
+            return (await steps_of(self.tree.client.spawn, token, replace(spec, services=services)))[0].token
 
-        self._token = self._token or parent.use(spawn)
+        self._token = self._token or await parent.use(spawn)
         return self._token
 
     @property
@@ -99,18 +99,18 @@ class Branch:
         if ended := self.ended:
             raise Error(ended.reason, ended.message, ended.details)
 
-    def use(self, call: Callable[[str], T], *, lent: bool = False) -> T:
+    async def use(self, call: Callable[[str], Awaitable[T]], *, lent: bool = False) -> T:
         """Make a call with the token, and repeat it while the root is suspended. A `lent` call may use others too."""
         while True:
             self.raise_if_ended()
-            token = self.token()
+            token = await self.token()
             try:
-                answer = call(token)
+                answer = await call(token)
                 self._has_called = True
                 return answer
             except Error as error:
-                if error.reason == "REVOKED" and not (lent and self._outlives(uuid.uuid4())):
-                    self._end(token, error)
+                if error.reason == "REVOKED" and not (lent and await self._outlives(uuid.uuid4())):
+                    await self._end(token, error)
                 # After an attempt that had no answer, the client reports the suspension as the cause.
                 refusal = error.__cause__ if isinstance(error.__cause__, Error) else error
                 if refusal.reason != "SUSPENDED":
@@ -118,19 +118,19 @@ class Branch:
             if self.tree.when_suspended == "yield":
                 self.tree.halted = refusal
             else:
-                pause(random.uniform(_SUSPENDED_POLL / 2, _SUSPENDED_POLL))
+                await pause(random.uniform(_SUSPENDED_POLL / 2, _SUSPENDED_POLL))
 
-    def check(self) -> None:
+    async def check(self) -> None:
         """Spawn the carrier, and raise if it is known to be revoked. Without an answer, the work goes on."""
 
-        def ask(token: str) -> None:
+        async def ask(token: str) -> None:
             is_revoked = False
             with suppress(Error):
-                is_revoked = not self._has_called and self.tree.client.is_revoked(token)
+                is_revoked = not self._has_called and await steps_of(self.tree.client.is_revoked, token)
             if is_revoked:
                 raise Error("REVOKED", "every root of this carrier is revoked; stop the carrier")
 
-        self.use(ask)
+        await self.use(ask)
         self._has_called = False
 
     def begin(self) -> None:
@@ -139,7 +139,7 @@ class Branch:
             self._is_open = True
             self.tree.held_back.pop(self, None)
 
-    def answer(self) -> None:
+    async def answer(self) -> None:
         """End one use of an agent or a delegate. Its carrier is finished with the run or job."""
         with self.tree.lock:
             self._is_open = False
@@ -147,7 +147,7 @@ class Branch:
                 self.tree.held_back[self] = None
                 if self._token and self.tree.run:
                     self.tree.unfinished.add(self.tree.run, self._token)
-        self._mark_held_back(_MAX_HELD_BACK)
+        await self._mark_held_back(_MAX_HELD_BACK)
 
     def set_waiting(self, what: str, waits: bool) -> None:
         """A run is not finished while a part of it can go on later. A job never comes back."""
@@ -156,17 +156,17 @@ class Branch:
         else:
             self._waiting.discard(what)
 
-    def complete(self) -> None:
+    async def complete(self) -> None:
         """End a run or a job, and finish its carriers unless a part of it may go on later, as after an approval."""
         self.raise_if_ended()
         self._is_open = False
         is_over = self._is_over
         if is_over or self.tree.is_job:
-            self._mark_held_back(0)
+            await self._mark_held_back(0)
         if is_over:
             for token in self.tree.unfinished.take(self.tree.run):
-                Branch(self.tree, token)._mark()
-            self._mark()
+                await Branch(self.tree, token)._mark()
+            await self._mark()
 
     @property
     def is_spawned(self) -> bool:
@@ -177,7 +177,7 @@ class Branch:
         tasks = list(self._tasks.values())
         return not self._is_open and not self._waiting and all(task.ended or task._is_over for task in tasks)
 
-    def _mark_held_back(self, leave: int) -> None:
+    async def _mark_held_back(self, leave: int) -> None:
         while True:
             with self.tree.lock:
                 if len(self.tree.held_back) <= leave:
@@ -187,29 +187,29 @@ class Branch:
                 if not isinstance(oldest._origin, str):
                     oldest._origin[0]._tasks.pop(repr(oldest._origin[1]), None)
             self.tree.unfinished.discard(self.tree.run, oldest._token)
-            oldest._mark()
+            await oldest._mark()
 
-    def _mark(self) -> None:
+    async def _mark(self) -> None:
         """It raises no Error: the work is done, and must not be repeated for want of a mark."""
         try:
             if self.tree.when_suspended == "wait":
-                self.use(self.tree.client.finish_carrier)
+                await self.use(lambda token: steps_of(self.tree.client.finish_carrier, token))
             else:
-                self.tree.client.finish_carrier(self.token())
+                await steps_of(self.tree.client.finish_carrier, await self.token())
         except Error as error:
             if not self.ended and error.reason != "SUSPENDED":
                 log.warning("a finish was not recorded: %s", error)
 
-    def _outlives(self, other: object) -> bool:
+    async def _outlives(self, other: object) -> bool:
         """Return whether the spawn of a new name has shown that this carrier lives. That needs no key."""
         probe = self.child(CarrierSpec(f"outlived {other}", INHERITED, "call"))
         with suppress(Error):
-            probe.token()
-            probe._mark()
+            await probe.token()
+            await probe._mark()
         return probe.is_spawned
 
-    def _end(self, token: str, refusal: Error) -> None:
+    async def _end(self, token: str, refusal: Error) -> None:
         """A refusal does not say whether the parent is revoked too."""
         if not isinstance(self._origin, str) and self is not self.tree.top:
-            self._origin[0]._outlives(parse_token(token).ordinal)
+            await self._origin[0]._outlives(parse_token(token).ordinal)
         self._revoked = refusal

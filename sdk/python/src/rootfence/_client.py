@@ -3,7 +3,7 @@
 import os
 import secrets
 import ssl
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Literal, Self, TypeVar
@@ -55,6 +55,7 @@ from ._roots import (
     read_revocation,
     read_revocations,
 )
+from ._steps import blocking, run_blocking
 from ._stops import read_finished
 from ._token import AUTHORITY, narrow, parse_token
 from ._top import Top, read_top
@@ -101,6 +102,8 @@ class Client:
     `key_file` has an API key or an identity's token. It is read again at most once a second, so it may be replaced.
     """
 
+    _tls: ssl.SSLContext | None = None
+
     def __init__(
         self,
         urls: str | Sequence[str],
@@ -109,10 +112,12 @@ class Client:
         key_file: str | os.PathLike[str] | None = None,
         tls: ssl.SSLContext | None = None,
     ) -> None:
+        self._tls = tls
         self._key = Credential(key, key_file)
         self._cluster = Cluster([urls] if isinstance(urls, str) else urls, tls)
 
-    def spawn(self, token: str, *carriers: CarrierSpec, retry_for: float = _RETRY_FOR) -> list[Carrier]:
+    @blocking
+    async def spawn(self, token: str, *carriers: CarrierSpec, retry_for: float = _RETRY_FOR) -> list[Carrier]:
         """Create all of the carriers under the token's, or none. They come back in the same order."""
         parse_token(token)
         specs = [_spell(c) for c in carriers]
@@ -124,11 +129,11 @@ class Client:
             except (KeyError, TypeError, ValueError):
                 raise unreadable("carriers") from None
 
-        return _persist(
-            lambda: read(self._cluster.attempt(AUTHORITY, "Authority/Spawn", request)), retry_for, new_work=True
-        )
+        attempt = _reading(lambda: self._cluster.attempt(AUTHORITY, "Authority/Spawn", request), read)
+        return await _persist(attempt, retry_for, new_work=True)
 
-    def commit(
+    @blocking
+    async def commit(
         self, token: str, service: str, key: str, payload: bytes | str = b"", *, retry_for: float = _RETRY_FOR
     ) -> Receipt:
         """Make an effect, at most once for each key of a carrier. Look at the outcome: the service may decline.
@@ -139,11 +144,11 @@ class Client:
         if len(data) > _MAX_PAYLOAD:
             raise Error("TOO_LARGE", f"the payload has {len(data)} bytes; send at most {_MAX_PAYLOAD}")
         request = {"token": narrow(token, service), "key": key, "payload": data}
-        return _persist(
-            lambda: read_receipt(self._cluster.attempt(service, "Sink/Commit", request)), retry_for, new_work=True
-        )
+        attempt = _reading(lambda: self._cluster.attempt(service, "Sink/Commit", request), read_receipt)
+        return await _persist(attempt, retry_for, new_work=True)
 
-    def create_root(
+    @blocking
+    async def create_root(
         self,
         root: str,
         services: Sequence[str],
@@ -157,47 +162,53 @@ class Client:
         With `ttl`, it is revoked after that many seconds unless it is renewed.
         """
         request = {"root": root, "services": list(services), "labels": dict(labels or {}), **ttl_request(ttl)}
-        return _persist(lambda: read_grant(self._authority("CreateRoot", request)), retry_for)
+        return await _persist(self._attempt("CreateRoot", request, read_grant), retry_for)
 
-    def reauthorize(self, revoked: RootEpoch, *, retry_for: float = _RETRY_FOR) -> RootGrant:
+    @blocking
+    async def reauthorize(self, revoked: RootEpoch, *, retry_for: float = _RETRY_FOR) -> RootGrant:
         """Start the epoch after a revoked one. The client's key needs the issuer role."""
         request = {"root": revoked.root, "afterEpoch": revoked.epoch}
-        return _persist(lambda: read_grant(self._authority("Reauthorize", request)), retry_for)
+        return await _persist(self._attempt("Reauthorize", request, read_grant), retry_for)
 
-    def renew(self, root: RootEpoch, *, ttl: float | None = None, retry_for: float = _RETRY_FOR) -> datetime:
+    @blocking
+    async def renew(self, root: RootEpoch, *, ttl: float | None = None, retry_for: float = _RETRY_FOR) -> datetime:
         """Let a root live for `ttl` seconds from now, or as long as at its creation, and return when it expires.
 
         The client's key needs the issuer role. REVOKED means that it came too late.
         """
         request = {**epoch_request(root), **ttl_request(ttl)}
         attempt = ordered_renewal(request, lambda sent: self._authority("Renew", sent))
-        return _persist(lambda: read_expiry(attempt()), retry_for)
+        return await _persist(_reading(attempt, read_expiry), retry_for)
 
-    def finish(self, token: str, *, retry_for: float = _RETRY_FOR) -> Revocation:
+    @blocking
+    async def finish(self, token: str, *, retry_for: float = _RETRY_FOR) -> Revocation:
         """End a run with its root's own token, and no key. It is a revoke, and returns and raises as that does."""
         parse_token(token)
-        return self._acknowledged("Finish", {"token": token}, read_revocations, retry_for)[0]
+        return (await self._acknowledged("Finish", {"token": token}, read_revocations, retry_for))[0]
 
-    def finish_carrier(self, token: str, *, retry_for: float = _RETRY_FOR) -> str:
+    @blocking
+    async def finish_carrier(self, token: str, *, retry_for: float = _RETRY_FOR) -> str:
         """Record that the token's carrier has ended its work, so it may be sealed. Return its id. Needs no key."""
         parse_token(token)
-        return _persist(lambda: read_finished(self._authority("FinishCarrier", {"token": token})), retry_for)
+        return await _persist(self._attempt("FinishCarrier", {"token": token}, read_finished), retry_for)
 
-    def is_revoked(self, token: str) -> bool:
+    @blocking
+    async def is_revoked(self, token: str) -> bool:
         """Ask once whether the token's carrier is known to be revoked. False does not say that it may act."""
         parse_token(token)
-        return self._authority("CheckCarrier", {"token": token}).get("revoked") is True
+        return (await self._authority("CheckCarrier", {"token": token})).get("revoked") is True
 
-    def rebind(self, *carriers: str, to: RootEpoch, retry_for: float = _RETRY_FOR) -> Rebound:
+    @blocking
+    async def rebind(self, *carriers: str, to: RootEpoch, retry_for: float = _RETRY_FOR) -> Rebound:
         """Put carriers, named by id, under another root too. The client's key needs the issuer role.
 
         If only some are rebound, the error is a PartlyRebound.
         """
         request = {"carriers": carriers, "toRoot": to.root, "toEpoch": epoch_request(to)["epoch"]}
 
-        def attempt() -> Rebound:
+        async def attempt() -> Rebound:
             try:
-                return read_rebound(self._authority("Rebind", request))
+                return read_rebound(await self._authority("Rebind", request))
             except Error as error:
                 if not error.details.get("rebound"):
                     raise
@@ -205,9 +216,10 @@ class Client:
                 reason = error.reason if error.kind == "final" else "OUTCOME_UNKNOWN"
                 raise PartlyRebound(reason, error.message, error.details) from None
 
-        return _persist(attempt, retry_for)
+        return await _persist(attempt, retry_for)
 
-    def revoke(
+    @blocking
+    async def revoke(
         self,
         *roots: str | RootEpoch,
         reason: str,
@@ -228,25 +240,32 @@ class Client:
         if roots and not request_id and not any(isinstance(root, str) for root in roots):
             del request["requestId"]  # Exact epochs need none, and the answer would wait for the id's shard.
         if block:
-            return self._acknowledged("Revoke", {**request, "block": True}, read_any_revocations, retry_for)
-        return self._acknowledged("Revoke", request, read_revocations, retry_for)
+            return await self._acknowledged("Revoke", {**request, "block": True}, read_any_revocations, retry_for)
+        return await self._acknowledged("Revoke", request, read_revocations, retry_for)
 
-    def revoke_carrier(self, carrier: str, *, reason: str, retry_for: float = _RETRY_FOR) -> list[Revocation]:
+    @blocking
+    async def revoke_carrier(self, carrier: str, *, reason: str, retry_for: float = _RETRY_FOR) -> list[Revocation]:
         """Stop the carrier with this id and its descendants, and let the rest of its root run on.
 
         It returns and raises as `revoke` does, with one Revocation for each root that has held the carrier.
         """
-        return self._acknowledged("RevokeCarrier", {"carrier": carrier, "reason": reason}, read_revocations, retry_for)
+        return await self._acknowledged(
+            "RevokeCarrier", {"carrier": carrier, "reason": reason}, read_revocations, retry_for
+        )
 
-    def unblock(self, labels: Mapping[str, str], *, retry_for: float = _RETRY_FOR) -> list[Block]:
+    @blocking
+    async def unblock(self, labels: Mapping[str, str], *, retry_for: float = _RETRY_FOR) -> list[Block]:
         """Lift the block of exactly these labels, and return the others that still refuse a root with them.
 
         This and the next two calls need the revoker role.
         """
         request = {"labels": dict(labels), "requestId": secrets.token_urlsafe(16)}
-        return _persist(lambda: read_blocks(self._authority("Unblock", request), "remaining"), retry_for)
+        return await _persist(
+            self._attempt("Unblock", request, lambda reply: read_blocks(reply, "remaining")), retry_for
+        )
 
-    def suspend(
+    @blocking
+    async def suspend(
         self,
         *roots: str | RootEpoch,
         reason: str,
@@ -260,9 +279,10 @@ class Client:
         NotAcknowledged means that effects may still land. Epochs that are revoked are not in the list.
         """
         request = {**selection_request(roots, labels, issuer, request_id, "\nsuspend"), "reason": reason}
-        return self._acknowledged("Suspend", request, read_suspensions, retry_for)
+        return await self._acknowledged("Suspend", request, read_suspensions, retry_for)
 
-    def resume(
+    @blocking
+    async def resume(
         self,
         *roots: str | RootEpoch,
         labels: Mapping[str, str] | None = None,
@@ -281,9 +301,10 @@ class Client:
         if not isinstance(suspension, int | LeftOut):  # A node would read "0" as none.
             raise Error("INVALID", f"suspension is {suspension!r:.60}; give it a whole number, or leave it out")
         request |= narrowing("suspension", suspension) | narrowing("suspendedBy", suspended_by)
-        return self._acknowledged("Resume", request, read_resumed, retry_for)
+        return await self._acknowledged("Resume", request, read_resumed, retry_for)
 
-    def suspend_services(
+    @blocking
+    async def suspend_services(
         self,
         *services: str,
         reason: str,
@@ -296,9 +317,10 @@ class Client:
         NotAcknowledged means that effects may still land.
         """
         request = {**services_request(services, all_services, request_id), "reason": reason}
-        return self._acknowledged("SuspendServices", request, read_service_suspensions, retry_for)
+        return await self._acknowledged("SuspendServices", request, read_service_suspensions, retry_for)
 
-    def resume_services(
+    @blocking
+    async def resume_services(
         self,
         *services: str,
         all_services: bool = False,
@@ -311,35 +333,43 @@ class Client:
         It ends your own key's suspensions, or those of the key that `suspended_by` names.
         """
         request = services_request(services, all_services, request_id) | narrowing("suspendedBy", suspended_by)
-        return self._acknowledged("ResumeServices", request, read_service_suspensions, retry_for)
+        return await self._acknowledged("ResumeServices", request, read_service_suspensions, retry_for)
 
-    def list_service_suspensions(self, *, retry_for: float = _RETRY_FOR) -> list[ServiceSuspension]:
+    @blocking
+    async def list_service_suspensions(self, *, retry_for: float = _RETRY_FOR) -> list[ServiceSuspension]:
         """Say which services are suspended, and how far. The client's key needs the auditor or the revoker role."""
-        return retry(lambda: read_service_suspensions(self._authority("ListServiceSuspensions", {})), retry_for)
+        return await retry(self._attempt("ListServiceSuspensions", {}, read_service_suspensions), retry_for)
 
-    def list_blocks(self, *, retry_for: float = _RETRY_FOR) -> list[Block]:
+    @blocking
+    async def list_blocks(self, *, retry_for: float = _RETRY_FOR) -> list[Block]:
         """List the blocks that stand, newest first. The client's key needs the auditor or the revoker role."""
-        return retry(lambda: read_blocks(self._authority("ListBlocks", {}), "blocks"), retry_for)
+        return await retry(self._attempt("ListBlocks", {}, lambda reply: read_blocks(reply, "blocks")), retry_for)
 
-    def get_revocation(self, root: str | RootEpoch, *, retry_for: float = _RETRY_FOR) -> Revocation:
+    @blocking
+    async def get_revocation(self, root: str | RootEpoch, *, retry_for: float = _RETRY_FOR) -> Revocation:
         """Say how far a revoke has come. The client's key needs the auditor or the revoker role."""
         request = epoch_request(root)
-        return retry(lambda: read_revocation(self._authority("GetRevocation", request)), retry_for)
+        return await retry(self._attempt("GetRevocation", request, read_revocation), retry_for)
 
-    def get_certificate(self, root: str | RootEpoch, *, retry_for: float = _RETRY_FOR) -> Certificate:
+    @blocking
+    async def get_certificate(self, root: str | RootEpoch, *, retry_for: float = _RETRY_FOR) -> Certificate:
         """Fetch a revoked epoch's certificate. The client's key needs the auditor or the revoker role."""
         request = epoch_request(root)
-        return retry(lambda: read_certificate(self._authority("GetCertificate", request)), retry_for)
+        return await retry(self._attempt("GetCertificate", request, read_certificate), retry_for)
 
-    def get_activity(self, root: str | RootEpoch, *, carrier: str = "", retry_for: float = _RETRY_FOR) -> Activity:
+    @blocking
+    async def get_activity(
+        self, root: str | RootEpoch, *, carrier: str = "", retry_for: float = _RETRY_FOR
+    ) -> Activity:
         """Say what a root's carriers, or one of them, have done and are doing, until its revoke is final.
 
         This and the next four calls need the auditor or the revoker role.
         """
         request = {**epoch_request(root), "carrier": carrier}
-        return retry(lambda: read_activity(self._authority("GetActivity", request)), retry_for)
+        return await retry(self._attempt("GetActivity", request, read_activity), retry_for)
 
-    def get_top(
+    @blocking
+    async def get_top(
         self,
         *,
         service: str = "",
@@ -350,9 +380,10 @@ class Client:
     ) -> Top:
         """List the busiest services, roots and carriers of the last minute. The numbers are approximate."""
         request = {"service": service, "root": root, "by": by, "limit": limit}
-        return retry(lambda: read_top(self._authority("GetTop", request)), retry_for)
+        return await retry(self._attempt("GetTop", request, read_top), retry_for)
 
-    def list_incidents(
+    @blocking
+    async def list_incidents(
         self,
         *,
         since: datetime | None = None,
@@ -363,16 +394,18 @@ class Client:
     ) -> IncidentList:
         """List past and pending revokes. `contains` is a part of the reason or of the key's name."""
         request = {"sinceMs": milliseconds(since), "untilMs": milliseconds(until), "contains": contains, "limit": limit}
-        return retry(lambda: read_incidents(self._authority("ListIncidents", request)), retry_for)
+        return await retry(self._attempt("ListIncidents", request, read_incidents), retry_for)
 
-    def get_incident(self, incident_id: str, *, retry_for: float = _RETRY_FOR) -> Incident:
+    @blocking
+    async def get_incident(self, incident_id: str, *, retry_for: float = _RETRY_FOR) -> Incident:
         """Fetch an incident, with its epochs."""
-        return retry(lambda: read_incident(self._authority("GetIncident", {"id": incident_id})), retry_for)
+        return await retry(self._attempt("GetIncident", {"id": incident_id}, read_incident), retry_for)
 
-    def get_bundle(self, *roots: RootEpoch, title: str = "", retry_for: float = _RETRY_FOR) -> bytes:
+    @blocking
+    async def get_bundle(self, *roots: RootEpoch, title: str = "", retry_for: float = _RETRY_FOR) -> bytes:
         """Fetch the evidence of up to 2,000 final epochs, as a zip file for `rootfence verify`."""
         request = {"roots": [epoch_request(root) for root in roots], "incident": title}
-        return retry(lambda: read_bundle(self._authority("GetBundle", request)), retry_for)
+        return await retry(self._attempt("GetBundle", request, read_bundle), retry_for)
 
     def guard(self, service: str, *, lock_file: str | os.PathLike[str] | None = None) -> Guard:
         """Return a guard for an external service. The client's key needs that service's role.
@@ -382,11 +415,12 @@ class Client:
         """
 
         def sink(name: str, request: Json) -> Json:
-            return self._cluster.attempt(service, f"Sink/{name}", request, self._key.current())
+            return run_blocking(self._cluster.attempt(service, f"Sink/{name}", request, self._key.current()))
 
         return Guard(service, sink, lock=None if lock_file is None else take_lock(lock_file))
 
-    def close(self) -> None:
+    @blocking
+    async def close(self) -> None:
         """Close the idle connections. Close guards first."""
         self._cluster.close()
 
@@ -396,34 +430,51 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _acknowledged(self, method: str, request: Json, read: Callable[[Json], T], seconds: float) -> T:
+    async def _acknowledged(self, method: str, request: Json, read: Callable[[Json], T], seconds: float) -> T:
         """Repeat a call that may be PENDING."""
         request = {**request, "waitMs": round(1000 * _REVOKE_STEP)}
         unacknowledged: NotAcknowledged | None = None
 
-        def attempt() -> T:
+        async def attempt() -> T:
             nonlocal unacknowledged
             try:
-                return read(self._authority(method, request))
+                return read(await self._authority(method, request))
             except Error as error:
                 if error.reason in ("PENDING", "FORCED"):
                     unacknowledged = NotAcknowledged(error.reason, error.message, error.details)
                 raise
 
         try:
-            return _persist(attempt, seconds, stops=method in ("Revoke", "Suspend"))
+            return await _persist(attempt, seconds, stops=method in ("Revoke", "Suspend"))
         except Error as error:
             # A later failure must not hide that the roots are already cut or changed, unless that was undone.
             if unacknowledged and error.reason != "OVERRULED":
                 raise unacknowledged from error
             raise
 
-    def _authority(self, method: str, request: Json) -> Json:
-        return self._cluster.attempt(AUTHORITY, f"Authority/{method}", request, self._key.current())
+    def _attempt(self, method: str, request: Json, read: Callable[[Json], T]) -> Callable[[], Awaitable[T]]:
+        return _reading(lambda: self._authority(method, request), read)
+
+    async def _authority(self, method: str, request: Json) -> Json:
+        return await self._cluster.attempt(AUTHORITY, f"Authority/{method}", request, self._key.current())
 
 
-def _persist(
-    attempt: Callable[[], T], seconds: float, *, stops: bool = False, new_work: bool = False, has_key: bool = True
+def _reading(send: Callable[[], Awaitable[Json]], read: Callable[[Json], T]) -> Callable[[], Awaitable[T]]:
+    """A reply that cannot be read fails its attempt, which is then repeated."""
+
+    async def attempt() -> T:
+        return read(await send())
+
+    return attempt
+
+
+async def _persist(
+    attempt: Callable[[], Awaitable[T]],
+    seconds: float,
+    *,
+    stops: bool = False,
+    new_work: bool = False,
+    has_key: bool = True,
 ) -> T:
     """Repeat a call that changes something. Its error speaks for all the attempts.
 
@@ -432,13 +483,14 @@ def _persist(
     """
     uncertain = False
 
-    def again(error: Error) -> bool:
+    @blocking
+    async def again(error: Error) -> bool:
         nonlocal uncertain
         uncertain = uncertain or error.kind == "unknown"
         return error.kind != "final" and error.reason != "SUSPENDED" and (has_key or not uncertain)
 
     try:
-        return retry(attempt, seconds, again, new_work=new_work)
+        return await retry(attempt, seconds, again, new_work=new_work)
     except Error as error:
         # These come from the key's or the request's own record, so they hold for the earlier attempts too.
         holds = error.reason in ("REVOKED", "OVERRULED") or (error.reason == "KEY_REUSED" and not stops)

@@ -2,18 +2,19 @@
 
 import base64
 import contextlib
-import functools
 import json
 import random
 import ssl
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import AsyncIterator, Sequence
 
 from ._errors import Error, is_transient
 from ._fork import begin_in_each_process
+from ._http import system_trust
 from ._messages import Json
 from ._node import Node, Silence
+from ._steps import acquire
 from ._token import AUTHORITY
 
 _MIN_TIMEOUT = 1.0
@@ -29,8 +30,7 @@ class Cluster:
     def __init__(self, urls: Sequence[str], tls: ssl.SSLContext | None) -> None:
         if not urls:
             raise Error("INVALID", "the client has no URL; name at least one node")
-        # Loading the system's certificates takes tens of milliseconds, so it waits for the first https node.
-        self._tls = functools.cache(lambda: tls or ssl.create_default_context())
+        self._tls = lambda: tls or system_trust()
         self._nodes = {url: Node(url, self._tls) for url in urls}
         self._routes: dict[str, list[str]] = {}
         self._timeouts: dict[tuple[str, str], float] = {}
@@ -47,33 +47,33 @@ class Cluster:
     def begin(self) -> None:
         self._map_lock = threading.Lock()
 
-    def attempt(self, service: str, method: str, request: Json, key: str = "") -> Json:
+    async def attempt(self, service: str, method: str, request: Json, key: str = "") -> Json:
         """Send a request once, to a node of the service or of the authority."""
         body = _encode(request)
-        mapped = self._choose(service)
-        node = self._choose_given(mapped) if key and service == AUTHORITY and not self._edges else mapped
+        mapped = await self._choose(service)
+        node = await self._choose_given(mapped) if key and service == AUTHORITY and not self._edges else mapped
         if time.monotonic() - self._map_asked_at > _REFRESH_INTERVAL:
             self._map_asked_at = time.monotonic()
-            with self._holding_map():
-                self._ask_map(node)
+            async with self._holding_map():
+                await self._ask_map(node)
         headers = {} if service == AUTHORITY else {"Rootfence-Service": service}
         if key:
             headers["Authorization"] = f"Bearer {key}"
         wait = request.get("waitMs", 0) / 1000
         try:
-            return self._post(node, service, method, body, headers, wait)
+            return await self._post(node, service, method, body, headers, wait)
         except Error as error:
             if node is mapped or error.reason != "INVALID" or _NO_AUTHORITY not in error.message:
                 raise
         # That URL leads to several nodes, as a load balancer's does.
         self._given[node] = ""
-        return self._post(mapped, service, method, body, headers, wait)
+        return await self._post(mapped, service, method, body, headers, wait)
 
     def close(self) -> None:
         for node in list(self._nodes.values()):
             node.close()
 
-    def _post(
+    async def _post(
         self, node: Node, service: str, method: str, body: bytes, headers: dict[str, str], wait: float = 0
     ) -> Json:
         """`wait` is how long the request asks the node to hold its answer."""
@@ -81,7 +81,7 @@ class Cluster:
         timeout = self._timeouts.get((service, method), _MIN_TIMEOUT)
         began = time.monotonic()
         try:
-            reply = node.post(method, body, headers, timeout + wait)
+            reply = await node.post(method, body, headers, timeout + wait)
         except Error as error:
             if isinstance(error, Silence):
                 self._timeouts[service, method] = min(2 * timeout, _MAX_TIMEOUT)
@@ -93,37 +93,37 @@ class Cluster:
         node.failed_at = 0.0
         return reply
 
-    def _choose(self, service: str) -> Node:
+    async def _choose(self, service: str) -> Node:
         def needs_map() -> bool:
             node = self._best(service)
             # When every node of the service has failed, it may have moved.
             return node is None or (node.failed_at > 0 and time.monotonic() - self._map_asked_at > _MAP_INTERVAL)
 
         if needs_map():
-            with self._holding_map():
+            async with self._holding_map():
                 if needs_map():
-                    self._fetch_map()
+                    await self._fetch_map()
         node = self._best(service)
         if node is None:
             raise Error("INVALID", f"this cluster has no service {service!r:.60}; check its spelling, or add it")
         return node
 
-    def _choose_given(self, mapped: Node) -> Node:
+    async def _choose_given(self, mapped: Node) -> Node:
         """A URL that was given may be an operator port, or the only way to its node, so calls with a key prefer it."""
         for node in sorted(self._given, key=lambda n: n.failed_at):
             if node.failed_at > mapped.failed_at:
                 break
             if self._given[node] is None:
-                with self._holding_map():
-                    self._ask_map(node)
+                async with self._holding_map():
+                    await self._ask_map(node)
             if self._given[node] in self._members.get(AUTHORITY, ()):
                 return node
         return mapped
 
-    @contextlib.contextmanager
-    def _holding_map(self) -> Iterator[None]:
+    @contextlib.asynccontextmanager
+    async def _holding_map(self) -> AsyncIterator[None]:
         lock = self._map_lock
-        if not lock.acquire(timeout=_MAX_TIMEOUT):
+        if not await acquire(lock, _MAX_TIMEOUT):
             raise Error("UNAVAILABLE", "no node has given the cluster's map yet; check that the cluster runs")
         try:
             yield
@@ -140,22 +140,22 @@ class Cluster:
     def _node(self, url: str) -> Node:
         return self._nodes.get(url) or self._nodes.setdefault(url, Node(url, self._tls))
 
-    def _fetch_map(self) -> None:
+    async def _fetch_map(self) -> None:
         """Ask any of the map's nodes in turn. Only a client with no map at all asks more than three in one attempt."""
         self._map_asked_at = time.monotonic()
         known = {*self._given, *(self._node(url) for urls in self._routes.values() for url in urls)}
         nodes = sorted(random.sample(list(known), len(known)), key=lambda n: n.failed_at)
         problem = ""
         for node in nodes[:3] if self._routes else nodes:
-            if not (problem := self._ask_map(node)):
+            if not (problem := await self._ask_map(node)):
                 return
         raise Error("UNAVAILABLE", f"no node gave the cluster's map ({problem})")
 
-    def _ask_map(self, node: Node) -> str:
+    async def _ask_map(self, node: Node) -> str:
         """Return what went wrong, or nothing."""
         failed_at = node.failed_at
         try:
-            answer = self._post(node, "", "Cluster/GetMap", b"{}", {})
+            answer = await self._post(node, "", "Cluster/GetMap", b"{}", {})
             self._adopt(answer)
         except (Error, LookupError, TypeError, ValueError, AttributeError) as error:
             node.failed_at = time.monotonic()

@@ -2,10 +2,11 @@
 
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Any, Literal, TypeVar
 
 from ._budget import budget
+from ._steps import run_blocking, sleep
 
 Kind = Literal["final", "retryable", "unknown"]
 T = TypeVar("T")
@@ -68,8 +69,12 @@ def _backoff_after_overload(failures: int) -> float:
     return random.uniform(limit / 2, limit)
 
 
-def retry(
-    call: Callable[[], T], seconds: float, again: Callable[[Error], bool] = is_transient, *, new_work: bool = False
+async def retry(
+    call: Callable[[], Awaitable[T]],
+    seconds: float,
+    again: Callable[[Error], bool] = is_transient,
+    *,
+    new_work: bool = False,
 ) -> T:
     """Repeat a call while `again` says so. No attempt starts after `seconds`, and none is cut short by them.
 
@@ -78,26 +83,35 @@ def retry(
     deadline = time.monotonic() + seconds
     failures, paced = 0, False
 
-    def pause(wait: float) -> bool:
+    async def pause(wait: float) -> bool:
         in_time = time.monotonic() + wait <= deadline
         if in_time:
-            time.sleep(wait)
+            await sleep(wait)
         return in_time
 
     while True:
         try:
-            answer = call()
+            answer = await call()
         except Error as error:
             failures += 1
             paced = new_work and error.reason == "OVERLOADED"
             delay = _backoff_after_overload if paced else backoff
-            if not again(error) or not pause(delay(failures)):
+            if not again(error) or not await pause(delay(failures)):
                 raise
             while paced and not budget.take():
                 failures += 1
-                if not pause(delay(failures)):
+                if not await pause(delay(failures)):
                     raise
         else:
             if new_work:
                 budget.earn(retried=paced)
             return answer
+
+
+def retry_blocking(
+    call: Callable[[], T], seconds: float, again: Callable[[Error], bool] = is_transient, *, new_work: bool = False
+) -> T:
+    async def attempt() -> T:
+        return call()
+
+    return run_blocking(retry(attempt, seconds, again, new_work=new_work))

@@ -20,7 +20,7 @@ from typing import Self
 
 from ._background import Leftovers, Pulse, log, may_pass
 from ._classify import classify, frees_key, kind_of_answer, read_headers
-from ._errors import Error, is_transient, retry
+from ._errors import Error, is_transient, retry_blocking
 from ._lock import Lock, Sweeper
 from ._messages import (
     Attempt,
@@ -179,7 +179,7 @@ class Guard:
             return error.reason == "UNAVAILABLE" or (lost and is_transient(error))
 
         try:
-            return retry(ask, self._patience, again, new_work=True)
+            return retry_blocking(ask, self._patience, again, new_work=True)
         except BaseException as error:
             if isinstance(error, Error) and (not lost or error.reason == "REVOKED"):
                 raise
@@ -194,7 +194,7 @@ class Guard:
         unanswered = None
         try:
             # A stale view is an answer, and is not waited out with a permit in hand.
-            answer = retry(
+            answer = retry_blocking(
                 lambda: self._sink("CheckPermit", {"permit": permit}),
                 self._patience,
                 lambda error: is_transient(error) and error.reason != "STALE_VIEW",
@@ -284,7 +284,7 @@ class Guard:
     def _settle(self, request: Json, subject: str) -> Receipt:
         """The settlement outlives its caller: this process may be the only one that knows the outcome."""
         try:
-            return retry(lambda: read_receipt(self._sink("Settle", request)), self._patience)
+            return retry_blocking(lambda: read_receipt(self._sink("Settle", request)), self._patience)
         except BaseException as error:
             if not isinstance(error, Error) or may_pass(error):
                 self._leftovers.add("Settle", request)

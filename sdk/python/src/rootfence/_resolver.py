@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from ._adapters import is_own
 from ._background import log
-from ._errors import Error, backoff, retry
+from ._errors import Error, backoff, retry_blocking
 from ._messages import Attempt, Json, Resolution, Sink, upstream_key
 from ._settlement import settlement
 
@@ -105,7 +105,7 @@ class Resolver:
                     "give run_resolver `resolves`, or run rootfence permit settle"
                 )
             request = settlement(permit["permit"], found.outcome, found.result)
-            retry(lambda: self._sink("Settle", request), _SETTLE_FOR)
+            retry_blocking(lambda: self._sink("Settle", request), _SETTLE_FOR)
         except Exception as error:
             failures = self._set_back(attempt.id)
             if failures == 1:

@@ -15,6 +15,7 @@ class Runs:
     """Starts runs. A process should share one.
 
     `proxies` has, for each protected HTTP API, the URLs of its proxies, and `tls` is for those.
+    Without `tls`, a proxy's certificate may come from the client's certificate authorities or from the system's.
     """
 
     def __init__(
@@ -26,7 +27,7 @@ class Runs:
     ) -> None:
         self._client = client
         self._unfinished = Unfinished()
-        self._proxies = {service: Proxies(service, urls, tls) for service, urls in (proxies or {}).items()}
+        self._proxies = {service: Proxies(service, urls, tls, client._tls) for service, urls in (proxies or {}).items()}
 
     def run(
         self, token: str, name: str, *, services: Sequence[str] | None = None, allow: Sequence[str] | None = None

@@ -18,6 +18,7 @@ from ._ambient import current, entered_work
 from ._errors import Error
 from ._names import digest
 from ._runs import Runs
+from ._steps import run_blocking
 from ._work import Whole, Work
 
 __all__ = ["fenced_task"]
@@ -112,7 +113,7 @@ class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
         with self._runs.work_of(token, "wait").successor(self.name, f"called after {which}").entered() as work:
             result = super().__call__(*args, **kwargs)
         if work.branch.is_spawned:
-            work.branch.complete()
+            run_blocking(work.branch.complete())
         return result
 
     def _with_carrier(self, options: Mapping[str, Any]) -> dict[str, Any]:
@@ -130,11 +131,11 @@ class _FencedTask(Task):  # type: ignore[misc]  # Celery has no type hints.
         """Return a task's token, or its parent's token and what tells the task from its siblings."""
         previous = self.app.current_worker_task
         if entered_work() or not (previous and _sealed(previous.request)):
-            return current().job(self.name, id).branch.token()
+            return run_blocking(current().job(self.name, id).branch.token())
         # It is sent outside the previous task's body: it is a callback, a chain's next task, or a hook's.
         carrier = f"{self._open(_sealed(previous.request)).partition(' ')[0]} {digest(id)}"
         try:
-            self._work(carrier).branch.token()
+            run_blocking(self._work(carrier).branch.token())
         except Error:
             # Raising would lose the task. It spawns when it starts, and until then no seal may take its parent.
             previous.request.rootfence_work = None
@@ -288,7 +289,7 @@ def _passing_over(send_task: Callable[..., Any]) -> Callable[..., Any]:
 def _complete(sender: Task, state: str, **_: object) -> None:
     """This comes after the tasks that follow have been sent, since a carrier must spawn nothing after its finish."""
     if state == "SUCCESS" and (work := sender.request.get("rootfence_work")):
-        work.branch.complete()
+        run_blocking(work.branch.complete())
 
 
 # Celery only logs a signal's errors, so with `before_task_publish` a failed spawn would not reach the sender.

@@ -140,7 +140,7 @@ def graph_in_a_job() -> None:
 
     nodes = StateGraph(MessagesState).add_sequence([fenced_node(first), fenced_node(second)])
     with run:
-        token = current().job("graph", "1").branch.token()
+        token = current().job("graph", "1").use(lambda token: token)
     with runs.work_of(token, "yield").entered():
         nodes.add_edge(START, "first").compile().invoke(MessagesState(messages=[]))
 

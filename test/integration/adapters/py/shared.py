@@ -2,13 +2,14 @@
 
 import asyncio
 import os
-import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
 from rig import PATH, SERVICES, TEST, TOKEN, main, report, runs
 
 from rootfence import FRESH, AsyncClient, CarrierSpec, Error, Runs, current
+from rootfence._steps import loop
 from rootfence.celery import fenced_task
 
 ORDERS = f"{PATH}/orders"
@@ -80,7 +81,7 @@ async def whole() -> None:
     with failing.run(TOKEN, "run", services=SERVICES) as work:
         assert work.request("orders", "POST", ORDERS, body="jam", key="own").status == 200
 
-    # The suspension never ends, so only the cancellation can end this job and its thread.
+    # The suspension never ends, so only the cancellation can end this job and its task.
     # It waits, since an agent has begun in it.
     work = runs.work_of(mail.token, "yield")
     work.agent("writer").before_model()
@@ -91,9 +92,8 @@ async def whole() -> None:
 
 def run() -> str:
     asyncio.run(whole())
-    for thread in threading.enumerate():
-        if thread.name == "rootfence":
-            thread.join()
+    while any(isinstance(owned, asyncio.Task) for owned in list(loop.owned)):
+        time.sleep(0.01)
     return "done"
 
 
