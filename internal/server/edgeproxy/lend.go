@@ -275,7 +275,8 @@ func (c *keptConn) takeArrived(_ readloop.Pressure, worker readloop.Worker) bool
 	case isPartial:
 		return true
 	}
-	return len(text) == h.Size+h.Length && c.limited.Proven() && !c.limited.MustWait() &&
+	// Only the general path lets roots take turns, and leaves a crowded loop its time for the other calls.
+	return len(text) == h.Size+h.Length && !w.loop.HasBacklog() && c.limited.Proven() && !c.limited.MustWait() &&
 		c.proxies.lending.mayLend(c.limited) && c.begin(w, h)
 }
 

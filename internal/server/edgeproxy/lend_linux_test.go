@@ -23,6 +23,13 @@ type onlyProxies struct{ *Worker }
 
 func (w onlyProxies) Proxying() *Worker { return w.Worker }
 
+type crowdable struct {
+	readloop.Loop
+	isCrowded *atomic.Bool
+}
+
+func (c crowdable) HasBacklog() bool { return c.isCrowded.Load() }
+
 // lender is a port with one proxy and one agent. The proxy says where it runs, and holds a request for /held.
 type lender struct {
 	*Proxies
@@ -33,6 +40,7 @@ type lender struct {
 
 	held, released chan struct{}
 	begun, ended   atomic.Int32
+	isCrowded      atomic.Bool
 }
 
 func (l *lender) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -54,7 +62,9 @@ func newLender(t *testing.T) *lender {
 		stopped: make(chan struct{}), held: make(chan struct{}), released: make(chan struct{}),
 	}
 	l.byService.Store("crm", &proxy{handler: l})
-	newWorker := func(loop readloop.Loop) readloop.Worker { return onlyProxies{l.NewWorker(loop)} }
+	newWorker := func(loop readloop.Loop) readloop.Worker {
+		return onlyProxies{l.NewWorker(crowdable{loop, &l.isCrowded})}
+	}
 	listener := must.Get(readloop.Listener(t.Context(), must.Get(net.Listen("tcp", "127.0.0.1:0")), newWorker))
 	p := port.New(listener, nil, connlimit.New(connlimit.Limits{
 		Connections: 8, KnownBytes: 1 << 20, AnonymousBytes: 1 << 20,
@@ -108,5 +118,15 @@ func TestTheRestOfAHeadThatNetHTTPHasBegunIsNoRequest(t *testing.T) {
 	}
 	if got := l.ask(get("/")); got[:3] != "400" {
 		t.Errorf("a request line among the headers got %q", got)
+	}
+}
+
+func TestALoopWithABacklogLeavesProxiedCallsToTheGeneralPath(t *testing.T) {
+	l := newLender(t)
+	l.isCrowded.Store(true)
+	for range 10 {
+		if got := l.ask(get("/")); got != "200 false" {
+			t.Fatalf("got %q", got)
+		}
 	}
 }

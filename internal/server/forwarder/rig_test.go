@@ -126,6 +126,7 @@ func (r *rig) serve(node uint64, w http.ResponseWriter) {
 }
 
 func (r *rig) Now() time.Time { return r.now }
+func (*rig) HasBacklog() bool { return false }
 func (r *rig) IsBusy() bool   { return r.busy }
 
 func (r *rig) Post(do func()) bool {
