@@ -52,14 +52,21 @@ No run broke a promise. Letting the beat begin at 16 open calls in place of 64 g
 
 At 200 calls a second, a call took 2.14 and 2.77 ms at the median, against 2.40 and 2.74 before the links. Its p99 was 5.4 and 7.0, against 4.5 and 6.3.
 
-**A deep peak went worse.** It had five times the calm 10,000 effects a second for 8 s, which is about twice what the ten cores carry. Both builds fell into the HTTP callers' loop of timeouts and handshakes.
+`BenchmarkEdge` gives an edge two processors and 8,000 proxied calls a second. A call cost 204.8 and 187.8 µs, against 212.0 and 199.7 at 87737a38, and the prototype had reached 80. Its median was 13.7 and 15.0 ms, against 14.0 and 5.4.
+**That is hardly a gain, and it is not explained.** The edge is three quarters busy there, so a backlog may send most calls to the general path, as the next paragraph describes.
+
+**A deep peak first went worse.** It had five times the calm 10,000 effects a second for 8 s, which is more than the ten cores carry. Every build fell into the HTTP callers' loop of timeouts and handshakes.
+On a loop, proxied calls took no turns by root, and only their first step was bounded by the loop's round. So a loop with a backlog now leaves them to the general path. The machine was quieter in the last three rows, so they do not prove that this was the cause.
 
 | build | effects confirmed, of 550,580 | the generator's lateness at p99, s | certificate p99, ms |
 |---|--:|--:|--:|
 | before the links | 468,627 and 502,223 | 2.2 and 0.8 | 213 and 68 |
-| all steps | 422,577 and 480,361 | 2.4 and 5.1 | 217 and 125 |
+| all steps, with proxied calls on the loops in a backlog too | 422,577 and 480,361 | 2.4 and 5.1 | 217 and 125 |
+| before the links, again | 519,862 | 0.6 | 209 |
+| all steps, as they are | 518,144 | 0.6 | 124 |
+| and handshakes also wait after a round of 8 ms | 524,941 and 529,271 | 0.5 and 0.4 | 502 and 53 |
 
-The leaders' credit was not among the common refusals in any of these runs, so only its tests show what it does.
+The last row is `long-rounds.patch`, whose gain is within the noise. The leaders' credit was not among the common refusals in any of these runs, so only its tests show what it does.
 
 ## Waits
 
