@@ -69,6 +69,8 @@ These are whole drills in turn, of a cut of the real fleet at 16,000 effects a s
 | **AIO, by itself** | 24, 29, 20 | 70, 149, 61 | 96, 97, 50 | 350, 358, 367 |
 | the mark, earlier | 29, 40 | 90, 86 | 113, 132 | 325, 349 |
 | the cached twin, in turn with that | 33, 41 | 88, 109 | 137, 159 | 342, 337 |
+| two goroutines, later, with the runners writing | 20, 24 | 75, 80 | 63, 140 | 382, 353 |
+| AIO, in turn with that | 15, 18 | 38, 53 | 25, 37 | 403, 402 |
 
 AIO halves the median there, probably because a thread [waits for a core](threads-wait-while-cores-idle.md) after each call that blocks. It also costs 7 to 18% more CPU for each effect, probably because quicker commits make more and smaller rounds.
 
@@ -77,7 +79,7 @@ AIO halves the median there, probably because a thread [waits for a core](thread
 **A killed node's connections close about 75 ms later.** In nine kills each, they closed after 5 to 25 ms without AIO, and after 88 to 108 ms with it. Linux seems to wait for the end of a process's AIO context before it closes its files.
 Followers campaign when those connections close, so the failover after a crash of the process is that much slower. A handover, and a failover after a machine's loss, do not wait for that.
 
-Two goroutines do not have this cost, and need no unsafe code (`experiments/one-sync/goroutine.patch`). AIO was kept, because every commit gains and crashes are rare. io_uring was not tried, since many containers forbid it.
+Two goroutines do not have this cost, and need no unsafe code (`experiments/one-sync/goroutine.patch`). AIO was kept, because its p99 under load was a third to a half lower, and crashes are rare. `failover-killed` already missed its limit of 150 ms for the slowest certificate, and this moves it further away. One small run of each on crowded cores gave 331 ms with goroutines and 361 with AIO. io_uring was not tried, since many containers forbid it.
 
 ## What differs from the prototype
 
