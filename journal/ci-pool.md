@@ -40,9 +40,26 @@ The race detector makes the simulator's scripts 9.4 times as dear, which is abou
 Two checks were added, and cost 185 and 237 s: a cluster with edges, and one whose edges are proxies. [The independent check](independent-check.md) had called edges only in the clear, never as proxies, and not in CI.
 Both passed at once, with 40 and 112 faults. Edges answered 39,505 calls in frames, and on TLS connections that had been used before, 2,459 JSON calls and 3,144 proxied calls.
 
+## The large jobs
+
+These were run through the pool, a few at a time, on 22 crowded cores with `GOMAXPROCS=8`. The stages had timed no single package, so there is no figure from before.
+
+| job | wall, s | processor, s |
+|---|--:|--:|
+| integration: `release`, which compiles for four platforms | 611 | 1,525 |
+| integration: `console` | 451 | 348 |
+| integration: `rolling` | 448 | 569 |
+| integration: `kubernetes` | 235 | 329 |
+| integration: `temporal` | 175 | 302 |
+| integration: the hostile table | 93 | 249 |
+| race: `guard/mcpguard` | 197, 204 | 780, 781 |
+| race: `internal/cli` | 128, 140 | 647, 656 |
+| race: `guard/httpguard` | 68, 56 | 599, 607 |
+| race: `internal/server/edge`, with its nodes | 113 | 197 |
+
 ## What went wrong
 
-- **The jobs could not be timed.** At low priority on the crowded machine, the builds alone had not ended after 24 minutes. The first table therefore has measured times for the models and most packages without the race detector, and estimates for the rest. A whole run replaces them.
+- **Most jobs could not be timed.** At low priority on the crowded machine, the builds alone had not ended after 24 minutes. The first table therefore has measured times for the models, the jobs above and most packages without the race detector, and estimates for the rest. A whole run replaces them.
 - **The first guess was that long packages had to be split.** Their sum matters more: 29,000 s on 24 cores take 20 minutes, whatever the order.
 - **Stages had hidden a conflict.** Two integration tests delete and rebuild `sdk/*/dist`, which about a hundred cases read. Those jobs now take turns.
 - **A shorter limit for hung tests would have dropped a check.** `TestTheShippedTimeouts` skips itself if it has less than twelve minutes.

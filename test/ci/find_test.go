@@ -31,6 +31,7 @@ func TestChoosing(t *testing.T) {
 		{"^test: misspelt", "", ""},
 		{"^test:", "a", ""},
 		{"(", "", ""},
+		{"^test: -?b", "", ""},
 	} {
 		chosen, err := choose(all, strings.Fields(c.patterns), c.skip)
 		if got := strings.Join(namesOf(chosen), " "); got != c.want || (err != nil) != (c.want == "") {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -56,6 +57,9 @@ func choose(all []*job, patterns []string, skip string) ([]*job, error) {
 		patterns = []string{""}
 	}
 	for _, pattern := range patterns {
+		if strings.HasPrefix(pattern, "-") {
+			return nil, fmt.Errorf("%s is after a pattern; put the flags first", pattern)
+		}
 		wanted, err := regexp.Compile(pattern)
 		if err != nil {
 			return nil, err
@@ -68,7 +72,7 @@ func choose(all []*job, patterns []string, skip string) ([]*job, error) {
 			}
 		}
 		if !found {
-			return nil, fmt.Errorf("no job matches %q; flags go first, and -list prints the jobs", pattern)
+			return nil, fmt.Errorf("no job matches %q; -list prints the jobs", pattern)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(all), func(j *job) bool { return !chosen[j] }), nil
