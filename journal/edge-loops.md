@@ -53,7 +53,8 @@ No run broke a promise. Letting the beat begin at 16 open calls in place of 64 g
 At 200 calls a second, a call took 2.14 and 2.77 ms at the median, against 2.40 and 2.74 before the links. Its p99 was 5.4 and 7.0, against 4.5 and 6.3.
 
 `BenchmarkEdge` gives an edge two processors and 8,000 proxied calls a second. A call cost 204.8 and 187.8 µs, against 212.0 and 199.7 at 87737a38, and the prototype had reached 80. Its median was 13.7 and 15.0 ms, against 14.0 and 5.4.
-**That is hardly a gain, and it is not explained.** The edge is three quarters busy there, so a backlog may send most calls to the general path, as the next paragraph describes.
+**That is hardly a gain.** We guessed that a backlog sent most calls to the general path, but 71 and 79% of them ended on a loop. By a profile, such a call costs about 170 µs: a third in system calls, and most of the rest spread over the handler.
+So the changes of thread were a small part of a proxied call. The next step is to make the handler itself cheap, with no maps of headers, contexts or timers for the usual call. The prototype's figure should first be taken again beside this build.
 
 **A deep peak first went worse.** It had five times the calm 10,000 effects a second for 8 s, which is more than the ten cores carry. Every build fell into the HTTP callers' loop of timeouts and handshakes.
 On a loop, proxied calls took no turns by root, and only their first step was bounded by the loop's round. So a loop with a backlog now leaves them to the general path. The machine was quieter in the last three rows, so they do not prove that this was the cause.
