@@ -158,6 +158,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Scopes, sealed tokens and limited revokers](least-authority.md)
 - [Caveats that became defaults, and those that are assumptions](caveats.md)
 - [The Python and TypeScript clients](python-and-typescript-clients.md)
+- [Python's calls are pooled, and awaited without threads](pooled-python-calls.md)
 - [The Go client keeps one connection](one-connection.md)
 - [A budget for retries in every client](retry-budget.md)
 - [Python, TypeScript and MCP through an edge](sdks-through-an-edge.md)
