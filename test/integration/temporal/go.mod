@@ -4,7 +4,7 @@ go 1.26.0
 
 require (
 	github.com/rootfence/rootfence v0.0.0-20270109085424-879eaaa3d368
-	github.com/rootfence/rootfence/guard/temporalguard v0.7.0
+	github.com/rootfence/rootfence/guard/temporalguard v0.8.0
 	go.temporal.io/api v1.64.4
 	go.temporal.io/sdk v1.53.0
 )
