@@ -1,8 +1,8 @@
 package disk
 
 import (
-	"io"
 	"io/fs"
+	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -32,6 +32,20 @@ type request struct {
 type event struct{ index, _, result, _ int64 }
 
 const positionedWrite = 1
+
+// takesSyncedWrites knows only a few file systems. FUSE, for one, ends such a write and asks its server for no sync.
+func takesSyncedWrites(f *os.File) bool {
+	var stat unix.Statfs_t
+	if unix.Fstatfs(int(f.Fd()), &stat) != nil {
+		return false
+	}
+	switch uint32(stat.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC,
+		unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC:
+		return true
+	}
+	return false
+}
 
 // newQueue tries an empty write with a flag that does not exist. A system that takes it ignores the flags,
 // and would not sync.
@@ -64,7 +78,8 @@ func (q *queue) close() {
 func writeAtOnce(writes [2]Write) (done bool, _ error) {
 	var files [2]*realFile
 	for i, w := range writes {
-		if files[i], _ = w.File.(*realFile); files[i] == nil || len(w.Data) > stagingSize {
+		files[i], _ = w.File.(*realFile)
+		if files[i] == nil || !files[i].takesSyncedWrites || len(w.Data) > stagingSize {
 			return false, nil
 		}
 	}
@@ -86,15 +101,16 @@ func writeAtOnce(writes [2]Write) (done bool, _ error) {
 	if errno != 0 {
 		return false, nil //nolint:nilerr // The plain way meets any lasting error again.
 	}
-	failed, err := q.await(begun)
+	whole, failed, err := q.await(begun)
 	if err != nil {
 		return false, &fs.PathError{Op: "write and sync", Path: files[failed].file.Name(), Err: err}
 	}
-	return begun == 2, nil
+	// No sync has failed, so the plain way may repeat a short write. It then meets the cause, such as a full disk.
+	return whole == 2, nil
 }
 
-// await waits for the writes that have begun. With an error, it says which has failed.
-func (q *queue) await(left uintptr) (failed int64, err error) {
+// await waits for the writes that have begun, and counts the whole ones. With an error, it says which has failed.
+func (q *queue) await(left uintptr) (whole int, failed int64, err error) {
 	for left > 0 {
 		n, _, errno := unix.Syscall6(
 			unix.SYS_IO_GETEVENTS, q.context, left, left, uintptr(unsafe.Pointer(&q.events)), 0, 0)
@@ -102,16 +118,16 @@ func (q *queue) await(left uintptr) (failed int64, err error) {
 			continue
 		} else if errno != 0 {
 			q.close() // That waits for the writes, whose buffers must outlast them.
-			return 0, errno
+			return 0, 0, errno
 		}
 		for _, e := range q.events[:n] {
 			if e.result < 0 {
 				failed, err = e.index, unix.Errno(-e.result)
-			} else if uint64(e.result) != q.requests[e.index].size {
-				failed, err = e.index, io.ErrShortWrite
+			} else if uint64(e.result) == q.requests[e.index].size {
+				whole++
 			}
 		}
 		left -= n
 	}
-	return failed, err
+	return whole, failed, err
 }

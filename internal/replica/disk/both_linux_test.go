@@ -6,6 +6,9 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/rootfence/rootfence/test/must"
 )
@@ -53,10 +56,46 @@ func TestTheFailureOfEitherWriteIsReported(t *testing.T) {
 	}
 }
 
+// A pipe stands for FUSE here. Both end a synced write without a sync, and a pipe fails in the plain way.
+func TestAFileSystemThatMayNotSyncAWriteGetsThePlainWay(t *testing.T) {
+	for other := range 2 {
+		_, files := openTwo(t)
+		reader, writer, err := os.Pipe()
+		must.Do(t, err)
+		pipe, data := must.Get(newRealFile(writer)), make([]byte, blockSize)
+		files[other] = pipe
+		if err := WriteBoth(Write{files[0], data, 0}, Write{files[1], data, 0}); !errors.Is(err, syscall.ESPIPE) {
+			t.Errorf("with a pipe as file %d, the error is %v", other, err)
+		}
+		must.Do(t, errors.Join(pipe.Close(), reader.Close()))
+	}
+}
+
+// The limit on a file's size cuts a write short, as a disk does that fills up.
+func TestAShortWriteReportsItsCause(t *testing.T) {
+	_, files := openTwo(t)
+	var usual unix.Rlimit
+	must.Do(t, unix.Getrlimit(unix.RLIMIT_FSIZE, &usual))
+	const limit = 1 << 30
+	data := make([]byte, 2*blockSize)
+	must.Do(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: usual.Max}))
+	err := WriteBoth(Write{files[0], data, 0}, Write{files[1], data, limit - blockSize})
+	must.Do(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &usual))
+	if !errors.Is(err, syscall.EFBIG) {
+		t.Errorf("the error is %v", err)
+	}
+}
+
 func TestAKernelThatOffersAQueueGetsBothWritesAtOnce(t *testing.T) {
 	if _, err := os.Stat("/proc/sys/fs/aio-nr"); err != nil {
 		t.Skip("the kernel has no asynchronous I/O")
 	}
+	var context uintptr
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 2, uintptr(unsafe.Pointer(&context)), 0); errno != 0 {
+		t.Skip("the system refuses asynchronous I/O:", errno)
+	}
+	(&queue{context: context}).close()
+	t.Setenv("TMPDIR", "/dev/shm") // The usual directory may be on any kind of file system.
 	_, files := openTwo(t)
 	data := make([]byte, blockSize)
 	if done, err := writeAtOnce([2]Write{{files[0], data, 0}, {files[1], data, 0}}); !done || err != nil {
