@@ -96,3 +96,27 @@ Two goroutines do not have this cost, and need no unsafe code (`experiments/one-
 - Damage to the log's last batch *and* to its twin looks like a torn write, and is not seen. Before, that needed damage to the 16 bytes of the mark's number, so the target is larger now.
 - A small batch is written twice.
 - A tool that delays or counts `fdatasync` no longer sees most of the log's syncs, which are in `io_submit` and `io_getevents`.
+
+## What a second reader found
+
+**On FUSE, a batch could be confirmed with no sync.** The test of the flags asks the kernel, but it is the file system that has to honour them. A mock FUSE server got 200 synced writes and no `fsync` for the 116 that did not extend their file.
+Each write carried `O_DSYNC` among its flags, which a server is free to overlook, and 0.7.0 had sent an `fsync`. Only ext4, XFS, Btrfs, tmpfs and overlays now get AIO. A list of the bad kinds would have left each unknown one unsafe, and the plain way is only slower.
+The mock then got an `fsync` for every write. On loop devices, 200 writes through AIO caused 291 flushes on ext4, XFS and an overlay, and 358 on Btrfs, the set-up included. An overlay is trusted without a look at what is beneath it.
+
+**A short write hid its cause.** The node stopped with "short write", where 0.7.0 named the cause. The plain way now repeats both writes, which is safe because no sync has failed.
+
+**The delay after a kill stays.** A thread that exits gives up its memory, and with it the AIO context, before its files. A second process that shares the memory could take that wait, but the directory's lock would then be free while writes are still under way. That was not built.
+
+These trials on real nodes lost none of their confirmed effects. All ran under a light load, with payloads of up to 64 KiB, and the first three crossed many segments.
+
+| trial | confirmed effects |
+|---|--:|
+| One member's log whole, torn, cut or short of two batches, with each of six states of `last-batch`; then every member's last batch torn, and cut | 976 |
+| Kills of one member or all, and pauses: on ext4, on tmpfs, and with `io_setup` refused, `io_submit` refused and `io_getevents` interrupted | 1,203, 291 and 460 |
+| The sinks go from 0.7.0 to this release and back, then all nodes go forward. After the rise, 0.7.0 refuses the directory | 937 |
+| Five times, every member restarts on a copy of its loop device from just after a kill; then one disk fills up twice | 1,133 |
+| Completions that strace makes short, and then `EIO`. The first are repeated, and the second stop each node with nothing confirmed | 6 |
+
+No trial emptied a real device's cache, so durability rests on the count of flushes. The full disk stopped the node in its store, before its log.
+
+The stand-in for a slow disk delays `io_submit` and `io_getevents` as it did the two syncs, so those cases are as strict as before. The mutant `no-sync` had also lost the twin's sync, which made it easier to catch. It now removes only the log's, as it did before.

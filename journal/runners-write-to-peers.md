@@ -26,3 +26,7 @@ With [one wait for each commit](one-wait-for-each-commit.md), three more runs ga
 | the runner | 1.73, 1.78, 1.93 | 5.27, 5.73, 5.76 | 18.1, 18.3, 20.2 |
 
 On crowded cores the gain is within the noise. Three whole drills at 16,000 effects a second gave certificates' medians of 24, 29 and 20 ms with the goroutine, and 21, 27 and 20 with the runner. Two earlier pairs went the other way, 33 and 41 against 38 and 57.
+
+## A paused peer
+
+A second reader sent effects of 50 kB to a leader on tmpfs, one at a time, for 12 s in each state. The slowest took 20 ms with every member running, 14 ms with a follower paused, and 30 ms with a follower that ran for 20 ms in each second. All 12,725 were in the ledger.

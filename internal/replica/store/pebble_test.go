@@ -94,9 +94,11 @@ func TestFailedWriteFailsTheCommit(t *testing.T) {
 				}
 			}
 			_ = db.Close()
-			// The end of the process frees the store's lock, and keeps all that was written.
-			killed := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
-			expect(t, onDisk(t, killed, "/stores"), "s", version(1))
+			if file == "MANIFEST" {
+				// Only the end of the process frees this store's lock. It keeps all that was written.
+				disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+			}
+			expect(t, onDisk(t, disk, "/stores"), "s", version(1))
 		})
 	}
 }

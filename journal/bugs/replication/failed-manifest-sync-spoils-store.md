@@ -23,3 +23,6 @@ So on a spoiled store it returns a key twice, and also returns values that later
 **The other callbacks.** `BackgroundError`, `DataCorruption` and the events of blob rewrites may return. Pebble's remaining calls of `Fatalf` are broken invariants, or concern the write-ahead log, ingestion and remote files, which the store does not use. Raft has its own default logger, whose `Panic` panics and whose `Fatal` exits.
 
 **Tests.** `store/mend_test.go` fails one sync and counts the tries, spoils stores as 0.7.0 did, and cuts the power at each write of the mending. `TestFailedWriteFailsTheCommit` had missed the bug, because there the write failed too. On real nodes: test/cases/disks/failed-manifest-sync-spoils-store.py and spoiled-stores-stay-lost.py.
+
+**A second reader** spoiled six stores of about 120,000 live keys, after random writes, deletions and compactions. Each came back equal to a model, in at most 0.3 s in memory. No store of gigabytes was tried.
+`TestFailedWriteFailsTheCommit` had stopped checking that `Close` frees the store after a failed write. It checks that again for tables and blobs. After a failure of the manifest, only the end of the process frees the store.
