@@ -59,3 +59,8 @@ The road gained about 3.5 µs, where its prototype gained 11 to 13 with the shor
 
 The profile is now flat. System calls for rounds take a fifth, applying 15%, allocation 9%, and checking a batch 9%. The stand-in upstream's own client takes 7%.
 We had estimated 3 µs for one record in place of a root's twelve in the archive's table of places. All of `noteRow` is 2.3%, or 1.5 µs, which does not pay for a new format.
+
+## A second reader's tests
+
+The drills in [young rows](young-rows.md#a-second-readers-tests) ran these permits and the road too, and found no violation.
+Reading found one rule that no test of the package held: a young permit may not proceed if its view lapsed while the admission was in the log. It has a test now.

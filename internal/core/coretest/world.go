@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/internal/core/archive"
 	"github.com/rootfence/rootfence/internal/core/authority"
+	"github.com/rootfence/rootfence/internal/core/ledger"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/replica/store"
@@ -146,7 +147,8 @@ func (w *World) start(spec *topology.Group, db store.DB, index uint64) {
 // Restart rebuilds every group from a checkpoint, under a leader that remembers nothing. No row is left young.
 func (w *World) Restart() { w.RestartAfter(2) }
 
-// RestartAfter is Restart after that many checkpoints. A partition's first may leave its rows young.
+// RestartAfter is Restart after at most that many checkpoints. Only young rows earn a group more than one,
+// since a second could hide what the first had left out.
 func (w *World) RestartAfter(checkpoints int) {
 	for _, spec := range w.Layout.Groups {
 		g := w.Groups[spec.ID]
@@ -154,6 +156,9 @@ func (w *World) RestartAfter(checkpoints int) {
 			checkpoint := g.Machine.Checkpoint()
 			w.Must(g.DB.Commit(checkpoint.Write))
 			checkpoint.Done()
+			if spec.Kind != topology.KindSink || !ledger.HasYoungRows(g.DB) {
+				break
+			}
 		}
 		w.start(spec, g.DB, g.index)
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rootfence/rootfence/certificate"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/coretest"
@@ -142,4 +144,19 @@ func TestOldPermitsAreFoundWhateverPromotedNewerOnes(t *testing.T) {
 	w.Expect(sink.Op{Kind: sink.Check, Carrier: c, Key: newer.Key, Attempt: newer.Attempt}, sink.Permitted)
 	g := w.Ask(w.Layout.Partition("mail", c.Home()), &pb.GetGauges{}).(*pb.Gauges)
 	w.Check(g.OpenPermits == old+1 && g.OverduePermits == old, "the gauges are %v", g)
+}
+
+func TestAPermitWhoseViewLapsesInTheLogDoesNotProceed(t *testing.T) {
+	w := coretest.NewWorld(t)
+	c := w.Carrier(w.Root("r", 0, "mail"), "c", "mail")
+	w.Check(w.Expect(coretest.Admit(c, "prompt", "holder"), sink.Permitted).Proceed, "a prompt permit may not proceed")
+	w.Hold = func(_, _ *topology.Group, _ proto.Message) bool { return true }
+	entries := w.Entries
+	late := w.StartOps(coretest.Admit(c, "late", "holder"))
+	w.Groups[w.Layout.Partition("mail", c.Home()).ID].Role.Step()
+	w.Check(w.Entries > entries && !late.Done, "the admission is not in the log")
+	w.Now += 2 * coretest.Lease
+	result := late.Results()[0]
+	w.Check(result.Status == sink.Permitted && !result.Proceed,
+		"it is %v, and proceeds: %v", result.Status, result.Proceed)
 }
