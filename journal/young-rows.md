@@ -66,3 +66,29 @@ In `restart.json`, a sink was killed after 46 s and 1.7 million rows. The longes
 - **A start needs the copies, so their decay costs the replica,** as the log's does. If all three replicas have a damaged copy, the group stops, where three damaged chunks would not stop it.
   `three-decays-stop-group.py` showed us this, because its one root's large results stayed young. Copying those spared no key and wrote each byte twice, so a ledger whose average root fills a chunk now files.
   That case passes unchanged, but a wide partition still has the risk for the rows of its last 17 checkpoints.
+
+## A second reader's tests
+
+**The decay is reproduced, and stays open.** `three-decayed-young-rows-stop-group.py` changes one byte of a different recent row in each store, among about 200 roots.
+0.7.0 then went on serving, and this release set all three stores aside. With one sound replica it healed. No row was lost once the damage was undone.
+Restarting only one node did the same, since each leader met its own damage while it sent the snapshot. 0.7.0 survived that too.
+
+| remedy | why it was not built |
+|---|---|
+| file at a clean stop | It does nothing for a crash, and a node has no last checkpoint to hang it on |
+| write each copy twice | One failed read condemns the whole store today, and the copies' bytes double |
+| fetch one copy from a peer | Replicas checkpoint at different entries, so their copies differ. Rows by sequence would do, with a new exchange between replicas |
+| start without the damaged rows | Their keys could act again |
+
+**Nothing else broke.** At low rates a partition is quiet and files, so these runs used builds with checkpoints every 0.4 or 1.5 s, which nearly always left rows young and logged each copy and each load.
+
+| run | had | result |
+|---|---|---|
+| a drill with rebinds, stops, evictions, kills of one and of all nodes, a wiped node and a restore | 499 copying checkpoints, 415 of them with erased roots | no violation in 85,609 rows |
+| a drill that rose from 0.7.0 with slow permits open, and had nine suspensions | 432 copying checkpoints | no violation in 84,812 rows |
+| a drill with moves from 129 rows, 12,288 sealed carriers, a filing every 2 s, and ten faults, of which five were losses of power | 61 loads of young rows, 58 of them with moves | no violation in 89,384 rows |
+| a drill with the race detector, a proxy, lost replies, a kill and a wipe | 2,418 copying checkpoints | no race, and no violation in 9,273 rows |
+| a signing key's rotation under load, every key replayed with each sink down, and a restore that distrusted the services' old keys | 19 loads | all 1,276 rows were equal |
+| a sink killed and started with 100 MiB, 2 MiB and 4 KiB free | 2,510 young rows | It refused new effects, and at 4 KiB exited with a clear error. With space again, 2,100 replays got their first receipts |
+
+We compared replicas only through their answers, and did not aim a kill at the moment of a filing.
