@@ -143,6 +143,13 @@ class BlockingTest(unittest.TestCase):
         }
         self.assertEqual(proxy.seen, [Seen("POST", "/a/../b%2fc%20d?e[f]=%zz", headers, b"tea")] * 2)
 
+    def test_an_unusual_request_has_the_same_bytes_whoever_sends_it(self) -> None:
+        for path, given, sent in (("/", "\xe9", "\xe9"), ("/", b"\xff", "\xff"), ("/", 5, "5"), ("/a?", "b", "b")):
+            with self.subTest(path=path, given=given):
+                proxy = self.start()
+                self.request("POST", path, key="k", headers={"X-Own": given})
+                self.assertEqual([(seen.target, seen.headers["X-Own"]) for seen in proxy.seen], [(path, sent)])
+
     def test_a_write_whose_connection_breaks_is_repeated_with_its_key(self) -> None:
         proxy = self.start(status(200), hang_up, cut_short)
         self.request("GET")

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 from ._fork import begin_in_each_process
 from ._http import Origin, Reply, Request, Trust
 from ._pool_blocking import BlockingPool
-from ._steps import is_awaited
+from ._steps import in_worker, is_awaited
 
 if TYPE_CHECKING:
     from ._pool_awaited import AwaitedPool
@@ -32,7 +32,12 @@ class Pool:
         # Both libraries send the same headers, so a retry is the same request whichever makes it.
         usual = {"Host": self._origin.authority, "User-Agent": "rootfence-python", "Accept-Encoding": "identity"}
         request = dataclasses.replace(request, headers={**usual, **request.headers})
-        reply = await self._for_awaited().send(request) if is_awaited() else self.for_blocking().send(request)
+        if not is_awaited():
+            reply = self.for_blocking().send(request)
+        elif _is_spelled_alike(request):
+            reply = await self._for_awaited().send(request)
+        else:
+            reply = await in_worker(lambda: self.for_blocking().send(request))
         if reply.status >= 500 and reply.header("connection") == "close":
             self.close()  # An edge has sent this client away, and the idle connections may all lead to that edge.
         return reply
@@ -56,3 +61,10 @@ class Pool:
 
             self._awaited = AwaitedPool(*self._settings)
         return self._awaited
+
+
+def _is_spelled_alike(request: Request) -> bool:
+    """Unlike urllib3, aiohttp drops an empty query, takes only text for a header, and writes that in UTF-8."""
+    texts = (*request.headers, *request.headers.values())
+    is_plain = all(isinstance(text, str) and text.isascii() and text.isprintable() for text in texts)
+    return is_plain and not request.target.endswith("?")

@@ -128,6 +128,17 @@ def started(call: Callable[[], Awaitable[T]]) -> futures.Future[T]:
     return future
 
 
+async def in_worker(call: Callable[[], T]) -> T:
+    """Await a call that can only block. The threads of asyncio's own pool are few, and look up names."""
+
+    async def block() -> T:
+        return call()
+
+    future, fulfil = _promise(block)
+    workers.start(lambda: run_blocking(fulfil()))
+    return await asyncio.wrap_future(future)
+
+
 async def any_ends(calls: Sequence[futures.Future[Any]], seconds: float) -> bool:
     """Wait for the first of some `started` calls."""
     if not is_awaited():
