@@ -17,6 +17,10 @@
 - `adopt` had two rules that named the lowest version, and meant version 5: when a directory began to name its cluster, and when proxies began to keep replaced keys.
 - The control group's check for a rollback discounts revokes of keys, which version 6 made on disks in doubt. No leader does that now, so its script and mutant became a test of the stored state.
 
+**What a second reader found.** While a node that is not adopted holds the map back, the others reported "adopted" to their peers, and such a report has no standbys or lineage.
+Nobody asked such a leader for a pass, so a member of five could not restart while another was gone, though it could at version 6. A group that has risen now reports version 7.
+A map from below version 5 still cannot, so automatic repair is off under it, as it was before. `test/cases/run adopted-member-gets-no-pass` shows the first.
+
 **Tests.** Five cases, one Temporal test and ten small tests only ran older programs beside new ones, or only checked that a feature was refused below its version. They are gone.
 Twenty-one cases upgraded 0.6.0's or 0.5.0's data one node at a time. They now stop, adopt and start the cluster, and assert what they did before.
 

@@ -30,6 +30,8 @@ func TestRepairOnlyMovesOneMemberToAFreeZone(t *testing.T) {
 		n.Zone = name
 		version = ask(t, g, addNode(n)).Map.Version
 	}
+	refused(reason.Unavailable, version, repair(3, 5))
+	version = ask(t, g, &pb.RaiseVersion{Version: uint32(topology.LowestVersion), MapVersion: version}).Map.Version
 	refused(reason.Unavailable, version-1, repair(3, 5))
 	refused(reason.Invalid, version, repair(3, 4))
 	refused(reason.Invalid, version, repair(3, 9))

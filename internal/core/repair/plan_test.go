@@ -141,6 +141,9 @@ func TestPlan(t *testing.T) {
 		"off": {scene{zones: "abcd", groups: "123", silent: ids{3}, minutes: 3, edit: func(m *apiv1.ClusterMap) {
 			m.Repair = &apiv1.RepairSettings{Off: true}
 		}}, ""},
+		"version 4": {scene{zones: "abcd", groups: "123", silent: ids{3}, minutes: 3, edit: func(m *apiv1.ClusterMap) {
+			m.ClusterVersion = uint32(topology.FourthVersion)
+		}}, ""},
 		"into the leader zone": {
 			scene{zones: "abcda", groups: "123 231 312", silent: ids{1}, minutes: 3, edit: leadInA}, "g1:1>5 g2:1>5",
 		},

@@ -8,8 +8,9 @@ import (
 // DefaultRepairAfter outlasts most reboots, and still has copying begin within five minutes of a loss.
 const DefaultRepairAfter = 3 * time.Minute
 
-// Repairs reports whether the cluster moves replicas by itself.
-func (m *Map) Repairs() bool { return !m.Proto.Repair.GetOff() }
+// Repairs reports whether the cluster moves replicas by itself. Under a map from before the fifth version, the
+// replicas report no standbys and give no passes, and repair needs both.
+func (m *Map) Repairs() bool { return m.RecordedVersion() >= FifthVersion && !m.Proto.Repair.GetOff() }
 
 // RepairAfter returns how long a node must be silent before its replicas move, or must answer before it gets a share.
 func (m *Map) RepairAfter() time.Duration {
