@@ -32,4 +32,17 @@ The client's tests had used only that fallback, since their fake nodes spoke gRP
 - The tests that make old releases' data used today's client, and so the fallback. `test/stockgrpc` has a small bridge for them.
 - A GOAWAY can only leave with a call's headers. A stream of batches that an edge ends is therefore followed by one more on the same connection, which lasts up to 5 s.
 
-The cost of a call over gRPC was not measured again. It is expected to be higher.
+**Stock clients.** grpcio, grpcurl and grpc-go were run against real nodes and edges with TLS, on this server and on 0.7.0's. They made unary calls and both kinds of stream, and read a certificate of 1.4 MB and a `PENDING` of 3,000 roots.
+grpcio also tried deadlines, cancellation, pings every second, oversized messages and a server that stops. Two answers differed, and neither for the worse.
+A call that names `deflate` and sends a plain message now succeeds. Details beyond a client's limit now fail with that client's own message, and not with a reset.
+
+The Go client gave no advice behind a server that speaks only HTTP/2, unless that sent a TLS alert. Go's TLS sends none, and a plain port answers with a frame. Both now name the balancer.
+
+**The cost.** One grpc-go client made unary commits one at a time, on a crowded machine with the data in memory. Each range has six runs of 1,000, from two clusters, so the figures are rough.
+
+| | median, 0.7.0 | median, now | the called process's CPU for a commit, 0.7.0 | now |
+|---|--:|--:|--:|--:|
+| at a node | 1.0 to 1.4 ms | 1.3 to 1.7 ms | 0.56 to 0.97 ms | 0.84 to 1.20 ms |
+| at an edge | 1.1 to 1.5 ms | 1.0 to 2.0 ms | 0.48 to 0.67 ms | 0.44 to 0.97 ms |
+
+A node seems to spend about 0.3 ms more. That includes the release's other changes, and at an edge the difference is within the noise.
