@@ -33,7 +33,7 @@ func TestTheRequestsAreTheAPIsJSON(t *testing.T) {
 }
 
 func TestOnlyAWholeSuccessIsUsualAndItReadsAsInTheLibraries(t *testing.T) {
-	const receipt = `{"receipt":{"id":"r\u0031","root":"run","epoch":2,"outcome":"committed","key":"k"},"replayed":true}`
+	const receipt = `{"receipt":{"id":"r\u0031","root":"run","epoch":2,"outcome":"committed","key":"k"},"new":1}`
 	const proxied = "Rootfence-Receipt: r1\r\nRootfence-Outcome: committed\r\n"
 	response := func(status int, headers, body string) string {
 		return fmt.Sprintf("HTTP/1.1 %d OK\r\n%sContent-Length: %d\r\n\r\n%s", status, headers, len(body), body)
@@ -62,6 +62,7 @@ func TestOnlyAWholeSuccessIsUsualAndItReadsAsInTheLibraries(t *testing.T) {
 		if !usual {
 			continue
 		}
+		//nolint:bodyclose // It is closed below.
 		whole := must.Get(http.ReadResponse(bufio.NewReader(strings.NewReader(c.received)), nil))
 		want := must.Get(w.interpret(whole, must.Get(io.ReadAll(whole.Body))))
 		whole.Body.Close()
