@@ -61,6 +61,13 @@ Most of that belongs to each round or each root, and not to each spawn. The larg
 A birth under a parent's last resort has a *newest holder*, or none. A message decodes none as nil, and the packed reader as an empty slice, and the rule tested for nil.
 So a parent whose new roots were all cut or suspended could not spawn at home, and its leader proposed the birth again without end. No test of the shard met that case. One script of the simulator did, and the shard now has a test of its own.
 
+## Beside 0.7.0
+
+One list of about 130 spawns went to 0.7.0 and to this program, on real processes with the same keys. It had rebound, suspended, stopped, finished and sealed parents, layouts, scopes, repeated names, the limits, and malformed and unknown fields.
+Every id and token was the same, on a processor with lanes. Two refusals differ. A request with both a bad pattern and a service that its token lacks now gets `FORBIDDEN`, and got `INVALID`. One with 20,000 patterns gets `TOO_LARGE` in other words.
+The node's HTTP door refuses malformed and unknown fields before the packed reader, so only the fuzz test compares that reader with the generated code.
+In 5,385 spawns through a rolling upgrade and nine kills of authority nodes, no name got a second carrier or another token.
+
 ## Generated codecs
 
 A prototype encoded the shards' entries, records and calls with generated code in place of reflection. Its runs took 54.8 and 49.6 µs a spawn, against 57.4 and 44.8 without it.

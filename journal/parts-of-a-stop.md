@@ -45,12 +45,25 @@ The event goes by the first part's id. With the birth root's id, a receiver that
 
 An acknowledgement is never withdrawn, and old entries must replay as they did. So only a stop that a shard makes at version 8 is marked. Shards reach that version one by one, and a stop in that moment may have an unmarked part.
 
-## What is left
+## A stop with no part
 
-An attempt to break the rule found a stop with no part at all. The birth root has finished, and another incident's revoke of the new root is pending. The stop's incident then lists only the finished root, which is acknowledged.
-[The case](../test/cases/authority/finished-roots-incident-passes-pending-stop.py) is open. The audit log's entry for such a late stop names the epoch and not the carrier, so the incident does not know whose roots to ask. It should name the carrier too.
+An attempt to break the rule found a stop with no part at all. The birth root has finished, and another incident's revoke of the new root is pending. The stop's incident then listed only the finished root, which is acknowledged, and its bundle verified as quiescent.
+[The case](../test/cases/authority/finished-roots-incident-passes-pending-stop.py) shows it, and the two roots can swap their roles.
+
+The audit log's `late-stop` now names the carrier, if that has had other roots. Whoever lists the incident or a period asks those roots, and adds each cut that is pending, forced or in doubt. It asks nobody if the list has a part of that stop.
+
+| option | verdict |
+|---|---|
+| Call the finished root drained in the incident | The command and the console read each state again by its id, where the root is rightly acknowledged |
+| Read the carrier from the `stop` event before the `late-stop` | It needs no new field, but that event may be in another block. Every late stop would cost a look at its birth root, which may be in the archive |
+| Always add the other cuts | Another incident's root would stay in this one for good, also where it shows nothing |
+| Name the carrier, and add only the cuts that are not clean | Chosen. The list shrinks once such a cut is acknowledged, and that it was is the authority's word, as for `wholeStops` |
 
 ## The checks
 
 The simulator's history requires that no shard calls a stop acknowledged, or its certificate quiescent, if the carrier has had another root. Two mutants remove the mark.
 The independent check now ends a carrier's descendants under all its roots at the first word that any part is acknowledged. The drill stops no rebound carrier, so its new rule only shows that a whole stop is never called a part.
+
+A second attempt ran 201 stops of rebound carriers on real processes, each with a descendant's call open, and with each root live, finished or revoked. 36 began before or during a rolling upgrade from 0.7.0, and only `RevokeCarrier` was judged for those.
+The other 165 began at version 8, beside nine kills of authority nodes. No state, incident, bundle or event was acknowledged before the call was settled, and all were afterwards.
+Nor was any with the store down, in three shapes, or after a restore, in ten. No run met the refusal for a root that a restore has lost.

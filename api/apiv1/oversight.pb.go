@@ -683,7 +683,8 @@ type GetIncidentResponse struct {
 	Revocations []*commonv1.Revocation `protobuf:"bytes,2,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// Other epochs, which had finished or expired when the incident stopped one of their carriers. Their certificates
 	// stand for those stops in its bundle, but their other carriers are no part of the incident.
-	// It also has any other incident's cut that took the descendants which one of this one's stops could not trace.
+	// It also has any other incident's cut that took the descendants which one of this one's stops could not trace,
+	// and the cut of such a carrier's other root while that is pending, forced or in doubt.
 	EndedFirst    []*commonv1.Revocation `protobuf:"bytes,3,rep,name=ended_first,json=endedFirst,proto3" json:"ended_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

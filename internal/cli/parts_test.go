@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
@@ -82,4 +83,43 @@ func aPartBesideAnEarlierRevoke(s *shift) {
 	s.persist(0, "1 of 1 acknowledged", "incident", "show", incident)
 	s.run("bundle", "--incident-id", incident, "--out", "ended.zip").ends(0)
 	s.verify("ended.zip").ends(0, "1 of 1 quiescent")
+}
+
+// Both roots were cut before each stop, so its incident has only the one that has finished.
+func aStopWithNoPart(s *shift) {
+	for _, c := range []struct {
+		name          string
+		birthFinishes bool
+		end           []string
+		status        int
+		shown         string
+	}{
+		{"settled", true, []string{"settle", "--outcome", "committed"}, 0, "1 of 1 acknowledged"},
+		{"abandoned", false, []string{"abandon", "--yes"}, 3, "1 of 2 acknowledged.*forced"},
+	} {
+		birth, other, why := c.name+"-birth", c.name+"-other", "no part is "+c.name
+		run := s.labelled(birth, "in=parts")
+		agent := s.child(run, "agent")
+		payer, finished, revoked := s.child(agent, "at home"), s.labelled(other, "in=parts"), birth
+		s.rebind(other, birth+"/1/1")
+		if c.birthFinishes {
+			payer, finished, revoked = s.child(agent, "elsewhere"), run, other
+		}
+		call := s.admit(payer, "k")
+		_, err := s.api.Finish(s.Context(), &apiv1.FinishRequest{Token: finished})
+		s.must(err)
+		s.run("revoke", revoked, "--reason", "an earlier matter", "--yes", "--wait", "0s").ends(3)
+		_, err = s.api.RevokeCarrier(s.Context(),
+			&apiv1.RevokeCarrierRequest{Carrier: birth + "/1/1", Reason: why, WaitMs: new(uint32(0))})
+		s.want(err, reason.Pending)
+		incident := s.incidentID(why)
+		s.persist(3, "1 of 2 acknowledged", "incident", "show", incident)
+		s.run("bundle", "--incident-id", incident, "--out", c.name+"-early.zip").ends(3)
+		s.verify(c.name+"-early.zip").ends(3, revoked)
+
+		s.run(slices.Concat([]string{"permit"}, c.end, []string{call.Permit, "--note", "seen"})...).ends(0)
+		s.persist(c.status, c.shown, "incident", "show", incident)
+		s.run("bundle", "--incident-id", incident, "--out", c.name+".zip").ends(c.status)
+		s.verify(c.name + ".zip").ends(c.status)
+	}
 }

@@ -20,7 +20,7 @@ func TestStoppingAndFinishingCarriers(t *testing.T) {
 	t.Parallel()
 	onShift(t, local.Spec{Shards: 2, Colocate: true, ManifestLimit: 10},
 		aStop, aStopOfASharedCarrier, aStopThatWaits, aLimitedStop, aStopInItsRootsIncident, aRootNearItsLimit,
-		aStopInParts, aStopWithAForcedPart, aPartBesideAnEarlierRevoke)
+		aStopInParts, aStopWithAForcedPart, aPartBesideAnEarlierRevoke, aStopWithNoPart)
 }
 
 var stopID = regexp.MustCompile(`stop-[0-9a-f]{12}`)

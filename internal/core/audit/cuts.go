@@ -135,6 +135,9 @@ func completeRuns(page *pb.CutRuns, request *pb.ListCuts, block []*apiv1.AuditEv
 					list = &run.EndedFirst
 				}
 				*list = append(*list, &apiv1.RootEpoch{Root: cut.Target[:slash], Epoch: uint32(epoch)})
+				if cut.Carrier != "" {
+					run.LateCarriers = append(run.LateCarriers, cut.Carrier)
+				}
 			}
 		}
 		run.Places = nil

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/audit"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -65,5 +66,11 @@ func (m *machine) noteLateStop(root ident.Root, carrier ident.Carrier, order *pb
 		m.mover.NoteRecord(root, record)
 	}
 	m.note(timeMs, order.Actor, "stop", carrier.String(), "under "+root.String()+", which had ended")
-	m.note(timeMs, order.Actor, audit.LateStop, root.String(), order.Reason)
+	event := &apiv1.AuditEvent{
+		TimeMs: timeMs, Actor: order.Actor, Action: audit.LateStop, Target: root.String(), Detail: order.Reason,
+	}
+	if m.isInParts(root, carrier) { // The epoch's certificate then cannot speak for the whole stop.
+		event.Carrier = carrier.String()
+	}
+	m.audit.Append(event)
 }

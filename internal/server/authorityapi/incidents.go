@@ -228,10 +228,15 @@ func (a *Server) GetIncident(ctx context.Context, r *apiv1.GetIncidentRequest) (
 	if err != nil {
 		return nil, err
 	}
-	roots, members, err := a.rootsOfIncident(ctx, whole)
+	roots, members, runs, err := a.rootsOfIncident(ctx, whole)
 	if err != nil {
 		return nil, err
 	}
+	beside, err := a.besideLateStops(ctx, runs)
+	if err != nil {
+		return nil, err
+	}
+	roots, whole.Cuts = append(roots, beside...), whole.Cuts+uint32(len(beside))
 	states, err := a.look(ctx, roots[:min(len(roots), limits.RootsPerRevoke)])
 	if err == nil && len(states) <= maxArchivedReads {
 		_ = a.completeStates(ctx, states) // The archive may have lost some. A state that stays brief says so.
@@ -246,9 +251,11 @@ func (a *Server) GetIncident(ctx context.Context, r *apiv1.GetIncidentRequest) (
 	}, nil
 }
 
-// rootsOfIncident returns the incident's members, and after them the epochs of its late stops. An epoch has a late stop
-// for each of its carriers that was named, so it also takes the repeats out of the run's count.
-func (a *Server) rootsOfIncident(ctx context.Context, whole *pb.CutRun) (_ []ident.Root, members int, _ error) {
+// rootsOfIncident returns the incident's members, after them the epochs of its late stops, and the runs that had them.
+// An epoch has a late stop for each of its carriers that was named, so it also takes the repeats out of the count.
+func (a *Server) rootsOfIncident(
+	ctx context.Context, whole *pb.CutRun,
+) (_ []ident.Root, members int, _ []*pb.CutRun, _ error) {
 	request := &pb.ListCuts{
 		SinceMs: whole.FirstMs, UntilMs: whole.LastMs + 1, Tag: audit.Tag(whole.Actor, whole.Reason), Epochs: true,
 	}
@@ -256,7 +263,7 @@ func (a *Server) rootsOfIncident(ctx context.Context, whole *pb.CutRun) (_ []ide
 		return countCuts(runs) >= limits.RootsPerRevoke
 	})
 	if err != nil {
-		return nil, 0, err
+		return nil, 0, nil, err
 	}
 	var epochs, endedFirst []*apiv1.RootEpoch
 	for _, run := range read.runs {
@@ -268,7 +275,7 @@ func (a *Server) rootsOfIncident(ctx context.Context, whole *pb.CutRun) (_ []ide
 	roots := distinct(rootsOf(slices.Concat(epochs, endedFirst)))
 	cuts := uint32(len(epochs) + len(endedFirst))
 	whole.Cuts = max(whole.Cuts, cuts) - cuts + uint32(len(roots))
-	return roots, len(epochs), nil
+	return roots, len(epochs), read.runs, nil
 }
 
 // countRoots falls back on the number of cuts, since incidents must be listed while the archive is down.
@@ -276,7 +283,7 @@ func (a *Server) countRoots(ctx context.Context, whole *pb.CutRun, until time.Ti
 	if whole.HasLateStop && whole.Cuts > 1 {
 		ctx, cancel := context.WithDeadline(ctx, until)
 		defer cancel()
-		_, _, _ = a.rootsOfIncident(ctx, whole)
+		_, _, _, _ = a.rootsOfIncident(ctx, whole)
 	}
 	return whole.Cuts
 }

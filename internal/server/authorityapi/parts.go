@@ -65,7 +65,11 @@ func (a *Server) findWholes(
 			wanted[carrier] = true
 		}
 	}
-	carriers := slices.Collect(maps.Keys(wanted))
+	return a.addWholes(ctx, slices.Collect(maps.Keys(wanted)), known, until)
+}
+
+// addWholes adds the stops of the carriers to those that are known.
+func (a *Server) addWholes(ctx context.Context, carriers []string, known wholeStops, until time.Time) wholeStops {
 	patience := max(time.Until(until), 0) + wholeTimeout + time.Duration(len(carriers))*time.Millisecond
 	if deadline, ok := ctx.Deadline(); ok {
 		patience = min(patience, time.Until(deadline)-replyMargin/2)
@@ -150,17 +154,74 @@ func (a *Server) wholeStopsAmong(ctx context.Context, states []*apiv1.Revocation
 	for _, state := range states {
 		certified[revocation.Name(state)] = isFinal(state)
 	}
-	hidesDoubt := func(cut *apiv1.Revocation) bool {
-		return !certified[revocation.Name(cut)] && (cut.Indeterminate > 0 || len(cut.Observed) > 0)
-	}
+	hidesDoubt := func(cut *apiv1.Revocation) bool { return !certified[revocation.Name(cut)] && hasDoubt(cut) }
 	for _, carrier := range slices.Sorted(maps.Keys(wholes)) {
 		switch whole := wholes[carrier]; {
 		case whole.Cuts == nil:
-			return nil, reason.Unavailable.Errorf(
-				"a root of carrier %s did not say how its stop stands; try again", carrier)
+			return nil, errSilentRoot(carrier)
 		case whole.State() == "acknowledged" && !slices.ContainsFunc(whole.Cuts, hidesDoubt):
 			carriers = append(carriers, carrier)
 		}
 	}
 	return carriers, nil
+}
+
+// hasDoubt reports a cut whose certificate will not be quiescent, even once it is acknowledged.
+func hasDoubt(cut *apiv1.Revocation) bool { return cut.Indeterminate > 0 || len(cut.Observed) > 0 }
+
+func errSilentRoot(carrier string) error {
+	return reason.Unavailable.Errorf("a root of carrier %s did not say how its stop stands; try again", carrier)
+}
+
+// besideLateStops returns what a list of the runs' epochs needs, so as not to pass for more than it shows. A stop
+// makes no part if all its carrier's roots were cut before, and the list then has only those that had finished or
+// expired. So it also gets each other cut of that carrier that is pending, forced or in doubt.
+func (a *Server) besideLateStops(ctx context.Context, runs []*pb.CutRun) (beside []ident.Root, _ error) {
+	wanted := map[string]bool{}
+	for _, run := range runs {
+		for _, carrier := range run.LateCarriers {
+			wanted[carrier] = true
+		}
+	}
+	if len(wanted) == 0 {
+		return nil, nil
+	}
+	listed := epochsIn(runs)
+	states, err := a.look(ctx, listed)
+	if err != nil {
+		return nil, err
+	}
+	for _, state := range states {
+		if state.GetStop().GetPart() { // It speaks for its whole stop.
+			delete(wanted, state.Stop.Carrier)
+		}
+	}
+	for carrier, whole := range a.addWholes(ctx, slices.Collect(maps.Keys(wanted)), wholeStops{}, time.Now()) {
+		cuts, err := uncleanCuts(carrier, whole)
+		if err != nil {
+			return nil, err
+		}
+		beside = append(beside, rootsOf(cuts)...)
+	}
+	slices.Sort(beside)
+	return slices.DeleteFunc(slices.Compact(beside), func(root ident.Root) bool {
+		_, isListed := slices.BinarySearch(listed, root)
+		return isListed
+	}), nil
+}
+
+// uncleanCuts returns the cuts that keep a stop from being acknowledged and quiescent. It fails if none can show that.
+func uncleanCuts(carrier string, whole revocation.WholeStop) ([]*apiv1.Revocation, error) {
+	isLive := func(cut *apiv1.Revocation) bool { return cut.State == stateLive }
+	if whole.Cuts == nil || slices.ContainsFunc(whole.Cuts, isLive) {
+		return nil, errSilentRoot(carrier)
+	}
+	isShownForced := func(cut *apiv1.Revocation) bool { return cut.Forced && cut.Root != "" }
+	if whole.State() == "forced" && !slices.ContainsFunc(whole.Cuts, isShownForced) {
+		return nil, reason.Forced.Errorf("the stop of carrier %s is not acknowledged, and no certificate shows that: "+
+			"a restore ended a root that held it, so one of its calls may still land; name the roots instead", carrier)
+	}
+	return slices.DeleteFunc(slices.Clone(whole.Cuts), func(cut *apiv1.Revocation) bool {
+		return isFinal(cut) && !cut.Forced && !hasDoubt(cut)
+	}), nil
 }

@@ -54,8 +54,12 @@ func (a *Server) listIncident(ctx context.Context, id string) (wholeList, error)
 	}
 	incident := joinRuns(runs)[0]
 	runs = slices.DeleteFunc(runs, func(run *pb.CutRun) bool { return run.FirstMs > incident.LastMs })
+	roots, err := a.epochsToCertify(ctx, runs)
+	if err != nil {
+		return wholeList{}, err
+	}
 	gaps, err := a.findGaps(ctx, incident.FirstMs-audit.PauseMs, incident.LastMs+audit.PauseMs)
-	return wholeList{roots: epochsIn(runs), selection: &certificate.Selection{
+	return wholeList{roots: roots, selection: &certificate.Selection{
 		Kind: certificate.SelectionIncident, IncidentID: describeIncident(incident).Id,
 		RevokedBy: incident.Actor, Reason: incident.Reason, Shards: shards, Gaps: gaps,
 	}}, err
@@ -71,9 +75,13 @@ func (a *Server) listPeriod(ctx context.Context, sinceMs, untilMs int64) (wholeL
 	if err != nil {
 		return wholeList{}, err
 	}
+	roots, err := a.epochsToCertify(ctx, runs)
+	if err != nil {
+		return wholeList{}, err
+	}
 	gaps, err := a.findGaps(ctx, sinceMs, untilMs)
 	period := periodOf(sinceMs, untilMs)
-	return wholeList{roots: epochsIn(runs), selection: &certificate.Selection{
+	return wholeList{roots: roots, selection: &certificate.Selection{
 		Kind: certificate.SelectionPeriod, Period: &period, Shards: shards, Gaps: gaps,
 	}}, err
 }
@@ -115,6 +123,17 @@ func (a *Server) readEveryCut(
 		return nil, nil, errTooManyCuts
 	}
 	return read.runs, read.positions, nil
+}
+
+// epochsToCertify returns, ascending, the epochs that a whole index of the runs lists.
+func (a *Server) epochsToCertify(ctx context.Context, runs []*pb.CutRun) ([]ident.Root, error) {
+	beside, err := a.besideLateStops(ctx, runs)
+	roots := append(epochsIn(runs), beside...)
+	if len(roots) > limits.RootsPerRevoke {
+		return nil, errTooManyCuts
+	}
+	slices.Sort(roots)
+	return roots, err
 }
 
 func epochsIn(runs []*pb.CutRun) (roots []ident.Root) {

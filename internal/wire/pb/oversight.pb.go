@@ -261,7 +261,9 @@ type CutRun struct {
 	// In a reply only: as in GetIncidentResponse. They count among the cuts. Since version 7.
 	EndedFirst []*commonv1.RootEpoch `protobuf:"bytes,8,rep,name=ended_first,json=endedFirst,proto3" json:"ended_first,omitempty"`
 	// One of its cuts is a late stop, so it may count an epoch twice. Since version 7.
-	HasLateStop   bool `protobuf:"varint,9,opt,name=has_late_stop,json=hasLateStop,proto3" json:"has_late_stop,omitempty"`
+	HasLateStop bool `protobuf:"varint,9,opt,name=has_late_stop,json=hasLateStop,proto3" json:"has_late_stop,omitempty"`
+	// In a reply only: the carriers of its late stops that have had other roots. Since version 8.
+	LateCarriers  []string `protobuf:"bytes,10,rep,name=late_carriers,json=lateCarriers,proto3" json:"late_carriers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +359,13 @@ func (x *CutRun) GetHasLateStop() bool {
 		return x.HasLateStop
 	}
 	return false
+}
+
+func (x *CutRun) GetLateCarriers() []string {
+	if x != nil {
+		return x.LateCarriers
+	}
+	return nil
 }
 
 // A linearizable read of the carriers that the epochs share with others, since version 4. Reply: SharedLists.
@@ -772,7 +781,7 @@ const file_rootfence_internal_v1_oversight_proto_rawDesc = "" +
 	"\aCutRuns\x121\n" +
 	"\x04runs\x18\x01 \x03(\v2\x1d.rootfence.internal.v1.CutRunR\x04runs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x16\n" +
-	"\x06events\x18\x03 \x01(\x04R\x06events\"\xa5\x02\n" +
+	"\x06events\x18\x03 \x01(\x04R\x06events\"\xca\x02\n" +
 	"\x06CutRun\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
@@ -783,7 +792,9 @@ const file_rootfence_internal_v1_oversight_proto_rawDesc = "" +
 	"\x06epochs\x18\a \x03(\v2\x17.rootfence.v1.RootEpochR\x06epochs\x128\n" +
 	"\vended_first\x18\b \x03(\v2\x17.rootfence.v1.RootEpochR\n" +
 	"endedFirst\x12\"\n" +
-	"\rhas_late_stop\x18\t \x01(\bR\vhasLateStop\"\"\n" +
+	"\rhas_late_stop\x18\t \x01(\bR\vhasLateStop\x12#\n" +
+	"\rlate_carriers\x18\n" +
+	" \x03(\tR\flateCarriers\"\"\n" +
 	"\n" +
 	"ListShared\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\fR\x05roots\"F\n" +

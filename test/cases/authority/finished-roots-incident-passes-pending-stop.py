@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """An agent is rebound, and its first run finishes. Its new root is revoked while its child has a call open. The agent
 is then stopped, which makes no part, since both roots are cut. That stop's incident should not be acknowledged before
 the call has ended. --control leaves the first run live."""
