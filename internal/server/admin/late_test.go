@@ -91,7 +91,7 @@ func (r *rig) foreignResume(t *testing.T) {
 	must.Get(tenant.CreateRoot(r.ctx(), &apiv1.CreateRootRequest{Root: "suspect", Services: []string{"tickets"}}))
 	r.run("suspend suspect --reason looking")
 	resume := &apiv1.ResumeRequest{Roots: []*apiv1.RootEpoch{{Root: "suspect", Epoch: 1}}, Suspension: 1}
-	if _, err := tenant.Resume(r.ctx(), resume); reason.Of(err) != reason.Invalid {
+	if _, err := tenant.Resume(r.ctx(), resume); reason.Of(err) != reason.Forbidden {
 		t.Errorf("the tenant's resume of the operator's suspension got %v", err)
 	}
 }
