@@ -250,11 +250,11 @@ func removeNotForAgent(header http.Header) {
 }
 
 // maskHeader comes after leadToProxy, which takes the upstream's path out of links. Its error is that of MaskSecrets.
-func maskHeader(header http.Header, credential *outbound.Credential) error {
+func maskHeader(header http.Header, masker outbound.Masker) error {
 	for _, values := range header {
 		for i, value := range values {
 			text := []byte(value)
-			if err := credential.MaskSecrets(text); err != nil {
+			if err := masker.MaskSecrets(text); err != nil {
 				return err
 			}
 			if string(text) != value {

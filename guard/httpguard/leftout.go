@@ -32,13 +32,13 @@ func (h *handler) checkStillLeftOut(header http.Header) error {
 		return nil
 	}
 	// Each answer speaks for what is read after it: a hold ends with its change.
-	if !h.live.config.Current() {
+	if !h.live.hasSettings(h.onLoop) {
 		return errStale
 	}
 	if err := h.checkNotHeld(left); err != nil {
 		return err
 	}
-	now, err := h.live.current()
+	now, err := h.live.currentFor(h.onLoop)
 	if err == nil && pick(left, now.headers.changesMeaning) != nil {
 		return errChanged
 	}

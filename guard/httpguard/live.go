@@ -13,6 +13,7 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
+	"github.com/rootfence/rootfence/internal/wire/onloop"
 )
 
 const (
@@ -120,10 +121,37 @@ func (l *liveRules) current() (*rules, error) {
 	return next.rules, nil
 }
 
+// currentFor is current for a request that may be on a loop, which it leaves unless the rules are at hand.
+func (l *liveRules) currentFor(call *onloop.Call) (*rules, error) {
+	if call.IsOnLoop() {
+		if r := l.built(); r != nil && r.secrets == l.keeper.CurrentAtOnce() {
+			return r, nil
+		}
+		call.Leave()
+	}
+	return l.current()
+}
+
+// hasSettings is the configuration's Current for such a request.
+func (l *liveRules) hasSettings(call *onloop.Call) bool {
+	if call.IsOnLoop() && call.HasSettings() {
+		return true
+	}
+	call.Leave()
+	return l.config.Current()
+}
+
+// built returns nil unless the present settings have their rules.
+func (l *liveRules) built() *rules {
+	if last := l.last.Load(); last.settings == l.settings() && last.edited == l.config.Edited() {
+		return last.rules
+	}
+	return nil
+}
+
 func (l *liveRules) bySettings() (*rules, error) {
-	last := l.last.Load()
-	if last.rules != nil && last.settings == l.settings() && last.edited == l.config.Edited() {
-		return last.rules, nil
+	if r := l.built(); r != nil {
+		return r, nil
 	}
 	l.building.Lock()
 	defer l.building.Unlock()
@@ -185,20 +213,20 @@ func (l *liveRules) forQuestion(r *rules) (*rules, error) {
 
 // refresh readies a call that has waited, for its body or for a redirect, to be sent with the present credential.
 func (h *handler) refresh(c *call) error {
-	now, err := h.live.current()
-	if err = cmp.Or(h.live.checkUnchanged(h.rules), err); err != nil || now == c.sender {
+	now, err := h.live.currentFor(h.onLoop)
+	if err = cmp.Or(h.live.checkUnchanged(h.rules, h.onLoop), err); err != nil || now == c.sender {
 		return err
 	}
 	if now.place != h.place || !now.upstream.CanStandFor(h.upstream.Credential) {
 		return errChanged
 	}
 	c.sender = now
-	return now.secrets.CheckMasksAll()
+	return now.secrets.CheckMasksAllFor(h.onLoop)
 }
 
 // checkUnchanged refuses a request whose body has outlasted the settings that it arrived under.
-func (l *liveRules) checkUnchanged(r *rules) error {
-	if !l.config.Current() {
+func (l *liveRules) checkUnchanged(r *rules, call *onloop.Call) error {
+	if !l.hasSettings(call) {
 		return errStale
 	}
 	byOperator := func(s *apiv1.ProxySettings) *apiv1.ProxySettings {

@@ -210,11 +210,11 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 // maskUnfenced hides the operator's credential, which an API may quote from an earlier request.
 // It returns why the answer must be withheld. One that turns out so later is broken off.
 func (h *handler) maskUnfenced(response *http.Response, asked *call) (err error) {
-	if err := maskHeader(response.Header, h.upstream.Credential); err != nil {
+	if err := maskHeader(response.Header, h.masker()); err != nil {
 		return err
 	}
 	if h.margin == 0 {
-		response.Body = readCloser{h.upstream.UntilFirstSecret(response.Body), response.Body}
+		response.Body = readCloser{h.masker().UntilFirstSecret(response.Body), response.Body}
 		return nil
 	}
 	response.Trailer = nil

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/rootfence/rootfence/internal/wire/onloop"
 )
 
 const (
@@ -58,11 +60,14 @@ func (s *Secrets) newest() *Secrets {
 }
 
 // CheckMasksAll returns why no agent's request may be sent: the answer could quote a secret that is not masked.
-func (s *Secrets) CheckMasksAll() error {
+func (s *Secrets) CheckMasksAll() error { return s.CheckMasksAllFor(nil) }
+
+// CheckMasksAllFor is CheckMasksAll for a call that may be on a loop.
+func (s *Secrets) CheckMasksAllFor(call *onloop.Call) error {
 	if s.doubt != nil {
 		return s.doubt
 	}
-	return s.subscription.check(s.token != "")
+	return s.subscription.check(s.token != "", call)
 }
 
 // Keeper follows a credential file and the upstream's URL, and keeps the OAuth token that the file asks for.
@@ -159,6 +164,10 @@ func (k *Keeper) Current() *Secrets {
 	k.await(k.noteIfDue())
 	k.renew()
 	k.remember()
+	return k.use()
+}
+
+func (k *Keeper) use() *Secrets {
 	k.usedAt = time.Now()
 	if k.isEndpoint {
 		k.current.subscription.isDormant.Store(false)

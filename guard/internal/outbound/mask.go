@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"unicode"
+
+	"github.com/rootfence/rootfence/internal/wire/onloop"
 )
 
 // Nothing is decoded. JSON, URLs and HTML, in any number of layers, escape a secret's punctuation and leave its
@@ -164,9 +166,23 @@ func (c *Credential) Mask(text []byte) []byte {
 
 // MaskSecrets is Mask for a caller that can refuse to pass the text on. An error says that the text
 // held a value that may be a secret or may be data, so that neither form of it is right to pass.
-func (c *Credential) MaskSecrets(text []byte) error {
-	behind := c.secrets.subscription.catchUp()
-	return cmp.Or(c.MaskKnown(text), behind)
+func (c *Credential) MaskSecrets(text []byte) error { return c.For(nil).MaskSecrets(text) }
+
+// Masker masks for one call, which leaves its loop if it must wait for news.
+type Masker struct {
+	credential *Credential
+	call       *onloop.Call
+}
+
+// For takes nil for a call that is on no loop.
+func (c *Credential) For(call *onloop.Call) Masker { return Masker{c, call} }
+
+func (m Masker) catchUp() error { return m.credential.secrets.subscription.catchUp(m.call) }
+
+// MaskSecrets is that of the Credential.
+func (m Masker) MaskSecrets(text []byte) error {
+	behind := m.catchUp()
+	return cmp.Or(m.credential.MaskKnown(text), behind)
 }
 
 // MaskKnown is MaskSecrets with no wait for news. It is for a text that is older than a MaskSecrets which succeeded.
@@ -227,14 +243,19 @@ func keepTogether(spans [][]int, end int) int {
 // CopyMasked copies src to its end through MaskSecrets, however its reads divide a secret. It delays only bytes that
 // could begin a secret, and drops them if src fails. buffer must be longer than LongestSecret.
 func (c *Credential) CopyMasked(dst io.Writer, src io.Reader, buffer []byte) error {
+	return c.For(nil).CopyMasked(dst, src, buffer)
+}
+
+// CopyMasked is that of the Credential.
+func (m Masker) CopyMasked(dst io.Writer, src io.Reader, buffer []byte) error {
 	// The buffer begins with held bytes, of which the first owed are the end of a secret.
 	for held, owed := 0, 0; ; {
 		n, readErr := src.Read(buffer[held:])
 		text, end := buffer[:held+n], held+n
-		if err := c.secrets.subscription.catchUp(); err != nil {
+		if err := m.catchUp(); err != nil {
 			return err
 		}
-		latest := c.latest()
+		latest := m.credential.latest()
 		spans, doubtAt, doubt := latest.find(text)
 		if readErr != io.EOF {
 			end = keepTogether(spans, min(latest.endOfSafe(text), latest.endOfJudged(text)))
@@ -268,16 +289,16 @@ var errFirstSecret = errors.New("the service got its first secret while this ans
 
 // UntilFirstSecret is for an answer that is not searched, since the credential had no secret when it was asked for.
 // The reader that it returns fails before it would give a byte that was read after a secret had been sent.
-func (c *Credential) UntilFirstSecret(answer io.Reader) io.Reader { return untilFirstSecret{answer, c} }
+func (m Masker) UntilFirstSecret(answer io.Reader) io.Reader { return untilFirstSecret{answer, m} }
 
 type untilFirstSecret struct {
-	answer     io.Reader
-	credential *Credential
+	answer io.Reader
+	Masker
 }
 
 func (r untilFirstSecret) Read(p []byte) (int, error) {
 	n, err := r.answer.Read(p)
-	if err := r.credential.secrets.subscription.catchUp(); err != nil {
+	if err := r.catchUp(); err != nil {
 		return 0, err
 	}
 	if r.credential.latest().longest > 0 {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rootfence/rootfence/internal/wire/onloop"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -76,9 +77,9 @@ func (k *Keeper) Subscribe(witnesses Witnesses) {
 }
 
 // check keeps a request from being sent if its answer is likely to be withheld.
-func (s *subscription) check(sendsToken bool) error {
+func (s *subscription) check(sendsToken bool, call *onloop.Call) error {
 	switch {
-	case s == nil || !sendsToken && !s.hasFailed.Load() || s.catchUp() == nil:
+	case s == nil || !sendsToken && !s.hasFailed.Load() || s.catchUp(call) == nil:
 		return nil
 	case s.lacksToken.Load():
 		return errLacksToken
@@ -89,8 +90,8 @@ func (s *subscription) check(sendsToken bool) error {
 // LacksNews reports an error of masking that says nothing about the text, and passes once the peers can be reached.
 func LacksNews(err error) bool { return errors.Is(err, errNoNews) }
 
-// catchUp returns nil once the keeper knows every secret that had been sent when it was called.
-func (s *subscription) catchUp() error {
+// catchUp returns nil once the keeper knows every secret that had been sent when it was called. call may be nil.
+func (s *subscription) catchUp(call *onloop.Call) error {
 	if s == nil || s.isDormant.Load() {
 		return nil
 	}
@@ -100,23 +101,33 @@ func (s *subscription) catchUp() error {
 		if tries == newsTries {
 			return errNoNews
 		}
+		call.Leave()
 		asking := s.ask()
 		if s.hasFailed.Load() && s.keeper.recordIsEmpty() {
 			return nil
 		}
 		<-asking
 	}
-	if age() >= newsLife/2 {
+	switch {
+	case age() < newsLife/2:
+	case !call.IsOnLoop():
 		s.ask()
+	case s.keeper.lockAtOnce():
+		defer s.keeper.mu.Unlock()
+		s.askLocked()
 	}
 	return nil
 }
 
 // ask works in the background, so that the answers of a busy proxy never wait.
 func (s *subscription) ask() <-chan struct{} {
+	s.keeper.mu.Lock()
+	defer s.keeper.mu.Unlock()
+	return s.askLocked()
+}
+
+func (s *subscription) askLocked() <-chan struct{} {
 	k := s.keeper
-	k.mu.Lock()
-	defer k.mu.Unlock()
 	if s.asking != nil {
 		return s.asking
 	}

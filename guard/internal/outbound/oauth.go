@@ -17,6 +17,7 @@ import (
 	"golang.org/x/oauth2/clientcredentials"
 
 	"github.com/rootfence/rootfence/internal/wire/limits"
+	"github.com/rootfence/rootfence/internal/wire/onloop"
 )
 
 const (
@@ -99,10 +100,11 @@ func (k *Keeper) renew() {
 
 // IsBeingReplaced reports that the token has got a 401, and that the next is in use or about to be. If a request is
 // then sent with it and gets a 401 too, it should be sent again after AwaitReplacement.
-func (s *Secrets) IsBeingReplaced() bool {
+func (s *Secrets) IsBeingReplaced(call *onloop.Call) bool {
 	if s.rejected == nil || !s.rejected.Load() {
 		return false
 	}
+	call.Leave()
 	s.keeper.mu.Lock()
 	defer s.keeper.mu.Unlock()
 	g := s.keeper.grant

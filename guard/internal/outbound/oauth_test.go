@@ -32,7 +32,7 @@ func TestAProvoked401DoesNotMakeOthersWaitUntilTheNextTokenIsKnown(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		node := besideAnotherService()
 		old := node.Current()
-		if old.IsBeingReplaced() {
+		if old.IsBeingReplaced(nil) {
 			t.Error("a token that got no 401 is being replaced")
 		}
 		// The endpoint has answered already.
@@ -41,11 +41,11 @@ func TestAProvoked401DoesNotMakeOthersWaitUntilTheNextTokenIsKnown(t *testing.T)
 		old.rejected.Store(true)
 		began := time.Now()
 		got := node.Current()
-		if time.Since(began) > renewalPatience || got.token != old.token || !got.IsBeingReplaced() {
+		if time.Since(began) > renewalPatience || got.token != old.token || !got.IsBeingReplaced(nil) {
 			t.Errorf("after %v a request gets %q", time.Since(began), got.token)
 		}
 		node.AwaitReplacement()
-		if got := node.Current(); got.token == old.token || got.IsBeingReplaced() || !old.IsBeingReplaced() {
+		if got := node.Current(); got.token == old.token || got.IsBeingReplaced(nil) || !old.IsBeingReplaced(nil) {
 			t.Errorf("a request that has met the 401 gets %q", got.token)
 		}
 	})
@@ -103,13 +103,13 @@ func TestATokenFromASlowEndpointIsAwaitedOnceItHasCome(t *testing.T) {
 			node := rejectedBy("late://400ms/"+next, unproved)
 			defer time.Sleep(time.Minute)
 			began := time.Now()
-			if node.Current().IsBeingReplaced() || time.Since(began) > renewalPatience {
+			if node.Current().IsBeingReplaced(nil) || time.Since(began) > renewalPatience {
 				t.Errorf("a request waits for the endpoint, and has taken %v", time.Since(began))
 			}
 			time.Sleep(renewalPatience)
-			if got := node.Current(); (got.token == next) != unproved || got.IsBeingReplaced() == unproved {
+			if got := node.Current(); (got.token == next) != unproved || got.IsBeingReplaced(nil) == unproved {
 				t.Errorf("with unproved %v, a request gets %q, and would be sent again: %v",
-					unproved, got.token, got.IsBeingReplaced())
+					unproved, got.token, got.IsBeingReplaced(nil))
 			}
 			if node.AwaitReplacement(); node.Current().token != next {
 				t.Errorf("with unproved %v, a second attempt gets the old token", unproved)
@@ -123,7 +123,7 @@ func TestNoRequestWaitsOutTheSecondOfATokenThatIsGivenAgain(t *testing.T) {
 		node := rejectedBy("late://1ms/the-first-access-token", true)
 		defer time.Sleep(time.Minute)
 		began := time.Now()
-		if node.Current().IsBeingReplaced() || time.Since(began) > renewalPatience {
+		if node.Current().IsBeingReplaced(nil) || time.Since(began) > renewalPatience {
 			t.Errorf("a request waits for the token that it has, and has taken %v", time.Since(began))
 		}
 	})

@@ -23,8 +23,6 @@ const (
 	maxOnLoop = 32 << 10
 	// restWithin is how long an answer that has begun may take to end there.
 	restWithin = 50 * time.Millisecond
-	// promptFor is how long nothing must be about to wait.
-	promptFor = 200 * time.Millisecond
 )
 
 // adopted is the part of a conn that concerns loops. While wire is set, only that loop's goroutine uses the conn.
@@ -224,33 +222,39 @@ func isEventStream(f httphead.Field) bool {
 	return f.Is("content-type") && bytes.HasPrefix(f.Value, []byte("text/event-stream"))
 }
 
-// IsPrompt reports that for the next moment neither Current nor any masking will wait, for a peer or for a disk.
+// CurrentAtOnce is Current, but returns nil where that would wait, for a peer or for a disk.
 // It has the credential file read in the background shortly before that is due.
-func (k *Keeper) IsPrompt() bool {
-	// Whoever has the lock for long is at a disk.
-	const tries = 2000
-	for try := 0; !k.mu.TryLock(); try++ {
-		if try == tries {
-			return false
-		}
+func (k *Keeper) CurrentAtOnce() *Secrets {
+	if !k.lockAtOnce() {
+		return nil
 	}
 	defer k.mu.Unlock()
-	s, g, now := k.current, k.grant, time.Now()
-	if unread := now.Sub(k.looked); k.path != "" && unread >= lookEvery*3/4 {
+	if unread := time.Since(k.looked); k.path != "" && unread >= lookEvery*3/4 {
 		if !k.isLooking {
 			k.isLooking = true
 			go k.lookEarly()
 		}
-		if unread >= lookEvery-time.Millisecond {
-			return false
+		if unread >= lookEvery {
+			return nil
 		}
 	}
-	hasToken := g.settings[oauthURL] == "" || g.token != "" && !g.rejected.Load() && g.expiry.Sub(now) > promptFor
-	isHeard := k.catchingUp == nil && (k.peers == nil || k.heard || k.tellAt.IsZero())
-	isNoted := k.register.note == nil || now.Sub(k.register.askedAt) < 2*noteEvery-promptFor
-	hasNews := s.subscription == nil ||
-		!s.subscription.hasFailed.Load() && now.Sub(*s.subscription.askedAt.Load()) < newsLife-promptFor
-	return hasToken && isHeard && isNoted && hasNews && s.doubt == nil && (k.store == nil || k.saved == s)
+	k.tellIfDue()
+	if k.catchingUp != nil || k.noteIfDue() != nil || k.renewGrant(k.grant, k.current) != nil ||
+		k.store != nil && k.saved != k.current {
+		return nil
+	}
+	return k.use()
+}
+
+// lockAtOnce soon gives up, since whoever has the lock for long is at a disk.
+func (k *Keeper) lockAtOnce() bool {
+	const tries = 2000
+	for range tries {
+		if k.mu.TryLock() {
+			return true
+		}
+	}
+	return false
 }
 
 func (k *Keeper) lookEarly() {

@@ -147,9 +147,9 @@ func (c *loopCall) Serve() {
 	c.WriteHeader(http.StatusOK)
 }
 
-func (c *loopCall) IsPrompt() bool {
+func (c *loopCall) HasSettings() bool {
 	l := c.conn.proxies.lease.Load()
-	return l.covers[c.proxy.offer.Service] && control.LeaseHolds(l.asked, time.Now().Add(time.Second))
+	return l.covers[c.proxy.offer.Service] && control.LeaseHolds(l.asked, time.Now())
 }
 
 func (c *loopCall) Ended() {

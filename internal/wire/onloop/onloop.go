@@ -6,6 +6,8 @@
 //
 // Invariants:
 //   - A call runs only while its loop waits for it, until it has left. It never returns to a loop.
+//   - A call leaves at the wait itself, and holds no lock then. No earlier check may vouch that it will not wait,
+//     since the process can be paused between the two.
 //   - While a call is on its loop, no other goroutine may pass its context to From or Leave.
 package onloop
 
@@ -30,8 +32,8 @@ type Handler interface {
 	Left()
 	// Ask makes one attempt at an admission or a settlement, for Serve. It does not keep the call.
 	Ask(*apiv1.SinkCall) (*apiv1.SinkAnswer, error)
-	// IsPrompt reports that for the next moment nothing will wait for the settings.
-	IsPrompt() bool
+	// HasSettings reports, without waiting, that the settings have every change so far.
+	HasSettings() bool
 }
 
 // Call is one run of a handler. The zero value is ready for Start.
@@ -148,8 +150,8 @@ func (c *Call) Wake() {
 
 // The methods below are for the handler's coroutine.
 
-// IsOnLoop reports that the call must not block.
-func (c *Call) IsOnLoop() bool { return c.onLoop.Load() }
+// IsOnLoop reports that the call must not block. It also accepts nil.
+func (c *Call) IsOnLoop() bool { return c != nil && c.onLoop.Load() }
 
 // Suspend returns after a Wake, which may be an old one, or once the call has left.
 func (c *Call) Suspend() {
@@ -173,7 +175,7 @@ func (c *Call) Await(done <-chan struct{}) {
 
 // Leave returns on a goroutine that may block. It also accepts nil.
 func (c *Call) Leave() {
-	if c != nil && c.IsOnLoop() {
+	if c.IsOnLoop() {
 		c.runner.yield(leaves)
 	}
 }
@@ -190,7 +192,7 @@ func NewContext(ctx context.Context, c *Call) context.Context {
 
 // From returns the context's call while that is on its loop, and otherwise nil.
 func From(ctx context.Context) *Call {
-	if c, _ := ctx.Value(contextKey{}).(*Call); c != nil && c.IsOnLoop() {
+	if c, _ := ctx.Value(contextKey{}).(*Call); c.IsOnLoop() {
 		return c
 	}
 	return nil
