@@ -92,6 +92,24 @@ The limit then falls or rises by an eighth every 100 ms. Roots share it by the r
 An earlier prototype had one credit for each node, and aimed at 150 ms from a call's arrival. At 1.8 times capacity it cut the certificate's p99 from 1,210 and 998 ms to 126 and 293. It took slow upstreams for overload, and then failed 35% of effects, until nodes reported their own delay.
 Credit alone also livelocked at 2,000 effects a second, with frames 3.5 s old in their sockets. That is why the loops' own shedding has stayed.
 
+## A second reader's attempt to break it
+
+**A loop could block.** A call first asked whether the settings and the secrets would be at hand for the next 200 ms, and then used the code that may wait. After a pause between the two, the loop waited for the authority, the witnesses or the disk.
+By the code, no pause was needed: another call's 401, or new secrets, could come in between as well. The gap is microseconds, so only a test with a fake clock showed it, in which the loop waited a second.
+A longer margin would only have made it rarer. Now the call is passed down to each wait, and leaves the loop there. The margins are gone. This change was not timed.
+
+With that change, 12 to 30 agents made about 37,000 proxied calls on kept TLS connections to one edge, in five runs. One ran under the race detector, and two had an HTTPS upstream.
+The agents pipelined, hung up and half-closed at random. Answers were small, slow, large, chunked, compressed, streamed, or quoted the credential.
+Meanwhile roots were revoked, suspended and rebound, carriers were stopped, the key was rotated and replaced by OAuth, and the upstream closed its connections and answered 401.
+Nodes were killed and paused, and the edge was paused, cut off for up to 6.5 s and stopped with SIGTERM.
+
+No effect followed an acknowledged revoke, no permit stayed open, no agent got another's answer or a secret, and no process crashed. The revoke after each fault took at most 234 ms.
+Two requests reached the upstream twice, both after a 401, which is the attempt with the renewed token. In the first run one request that had reached the upstream was answered `REVOKED`.
+A revoke between a 401 and that second attempt would give this, but the run did not record the request's path, and a run with many more 401s and revokes did not repeat it.
+
+The frames' and JSON calls' links were read, and ran only as the proxies use them. The load was low, so no socket was made to move between loops.
+A loop still writes the log's lines itself, so a log that blocks would stall it.
+
 ## What is left
 
 The loops still rest on older mechanisms for their own overload: the two states of shedding, the guests, the detector of stuck addresses, and on the general path `client/backlog.go` and the proxies' window. The next steps are these.
@@ -102,5 +120,4 @@ The loops still rest on older mechanisms for their own overload: the two states 
 4. **Start handshakes in waves that fit the loops' idle time,** which they now measure. In the prototype that alone mended a mass reconnection, with no failed effect against about 700, but without credit it slowed certificates.
 5. **Refuse spawns while effects are refused,** since a spawn whose effect fails is wasted. Tell the SDKs in the refusal how long to hold back.
 
-A call asks whether the settings and the secrets are at hand before it goes on. If the process is paused for over 200 ms between that question and their use, the loop waits for one round trip, or for up to 15 s if the edge is then also cut off.
 Large, streamed and compressed answers, jobs and AWS signatures still cost what they did, and so do frames of over 16 KiB.
