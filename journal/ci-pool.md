@@ -68,3 +68,10 @@ These were run through the pool, a few at a time, on 22 crowded cores with `GOMA
 ## What is left
 
 Four tests still [try again after a stall](bugs/tests/second-tries-needed-no-stall.md). The summary counts those tries, and they can go once runs show none.
+
+## The first whole run
+
+It took 28 minutes and about 29,500 s of processor time, beside other work that kept several cores busy, and with a warm cache. Five of 1,188 jobs failed, for three real mistakes, and no test tried again after a stall.
+A case of four minutes had an estimate of 15 s, so it started late, and the run ended with a minute of nothing else.
+
+The table now has that run's wall and processor times. Each job keeps the higher of its estimated and its measured cores. Many cases measured 0.0 to 0.2, since they mostly wait, but each begins by starting a cluster, and a hundred at once would starve each other.
