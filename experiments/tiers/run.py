@@ -36,6 +36,7 @@ MEASURES = {
 class Sample:
     at: float
     machine: list[int]
+    events: dict[str, int]
     processes: dict[str, tuple[str, int, int]]  # tier, user ticks, kernel ticks
     threads: dict[str, tuple[str, int, int]]  # tier, ns on a core, ns waiting for a core
 
@@ -48,9 +49,16 @@ def tier_of(pid: str, drill: int) -> str | None:
     return next((tier for mark, tier in marks.items() if mark in command), None)
 
 
+def count_events() -> dict[str, int]:
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
+    tcp = dict(zip(names, values, strict=True))
+    switches = Path("/proc/stat").read_text().partition("ctxt")[2].split()[0]
+    return {"connects": int(tcp["ActiveOpens"]), "segments": int(tcp["OutSegs"]), "switches": int(switches)}
+
+
 def sample(drill: int) -> Sample:
     machine = [int(n) for n in Path("/proc/stat").read_text().split()[1:9]]
-    result = Sample(time.monotonic(), machine, {}, {})
+    result = Sample(time.monotonic(), machine, count_events(), {}, {})
     for pid in filter(str.isdigit, os.listdir("/proc")):
         try:
             fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
@@ -73,6 +81,7 @@ def describe(first: Sample, last: Sample) -> None:
     )
     kernel = system + irq + soft
     print(f"cores user {user + nice:.1f} kernel {kernel:.1f} idle {idle:.1f} disk {disk:.1f} stolen {stolen:.1f}")
+    print(*(f"{name}/s={(last.events[name] - n) / seconds:.0f}" for name, n in first.events.items()))
     for tier in TIERS:
         used = changes(first.processes, last.processes, tier, TICKS * seconds)
         threads = changes(first.threads, last.threads, tier, 1e9 * seconds)
@@ -100,6 +109,12 @@ def summarize(report: Path) -> None:
     counts = found["counts"]
     print(f"failed={counts['live_failed']}/{counts['live_offered']} violations={len(found['violations'])}")
     print("storms", [(s["revokes"], s["certificate_p50_ms"], s["certificate_p99_ms"]) for s in found["storms"]])
+    for key in ("live_p50_ms", "live_p99_ms", "generator_lateness_p99_ms"):
+        print(key[:8], *(round(point[key] or -1) for point in found["series"][1:40:3]))
+    for refusal in found["refusals"][:4]:
+        print(refusal["why"][:70], refusal["failed"], sum(refusal["attempts"].values()))
+    print(*(note[:24] for note in found["notes"] if "calls waited" in note))
+    print(*(f"{key}={found['measures'][key]:.2f}" for key in ("leader_busy_share", "calls_busy_share")))
     for violation in found["violations"][:2]:
         print(str(violation)[:200])
 
@@ -120,7 +135,8 @@ def main() -> None:
             first = sample(drill)
             time.sleep(max(0, began + end - time.monotonic()))
             describe(first, sample(drill))
-    print("thousands/s", *(int(n) // 1000 for n in re.findall(r"effects/s=(\d+)", log.read_text())))
+    timed = log.read_text().partition("timed traffic begins")[2].partition("msg=auditing")[0]
+    print("thousands/s", *(int(n) // 1000 for n in re.findall(r"effects/s=(\d+)", timed)))
     summarize(report)
 
 
