@@ -1,7 +1,7 @@
 # Where the time goes after the three tiers were rebuilt
 
 [The last table](where-the-time-went-at-version-7.md) led to a new edge, new sinks, a new authority and one disk wait for each commit. These runs measure them together.
-**An effect of `real-fleet` costs about a tenth less than in release 0.7.0, which is far less than the prototypes promised. The workload still collapses at its full size.**
+**An effect of `real-fleet` costs about a tenth less than in release 0.7.0, which is far less than the prototypes promised. The machine carries 90,000 effects a second, and still collapses at the full 150,000.**
 
 All runs were on a 32-core virtual machine that ran nothing else, with the generator on the same cores. Its host had other tenants, and *stolen* cores are those that the host withheld.
 [`experiments/tiers/run.py`](../experiments/tiers/run.py) ran each drill and read `/proc`. Each commit ran its own drill.
@@ -38,6 +38,66 @@ A tier's CPU for an effect is its cores over the rate. The total is the drill's 
 Only the third pair had a quiet host on both sides. There the certificate's median fell by two fifths and its p99 by half, and the CPU by 12%. It is one pair, and the old generator was late in it.
 Every new run took less CPU than every old run, but the waits' ranges overlap, because the waits follow the stolen cores.
 The authority is no cheaper, and the servers take more memory. The quiet new run is at 6.5 times the floor of CPU, and 5 times that of a certificate.
+
+## The storm
+
+The whole file ran once on each side, with the seed 96003, for lack of time for three. The new side, here and below, is 8e5fcb13. The old run had not finished its audit when it was stopped at 170 s, so it has no report.
+
+| | old | new |
+|---|--:|--:|
+| effects a second; failed; violations | about 151,000; not known | 150,266; 0; 0 |
+| CPU for an effect from 25 to 75 s, µs: sinks; authority; generator | 47; 11; 16 | 32; 8.5; 14 |
+| the drill's figure for all 90 s, µs | not known | 37.7 |
+| live p50; p99; the generator's lateness | not known | 8.4; 19.6; 2.3 |
+| certificate p50; p99; the slowest | not known | 9.6; 16.9; 57.4 |
+| cores: user; kernel; idle; disk; stolen | 7.3; 3.1; 18.4; 1.2; 0.1 | 5.3; 2.3; 22.3; 0.2; 0.0 |
+
+## The highest rate
+
+This search used a **shortened copy** of `real-fleet`, with 40 s of traffic and storms of 2,000 and 20 roots at the file's pace. The seed was 96100, and the cores are from 12 to 32 s.
+
+| effects a second | 90,000 | 90,000, profiled | 97,000 | 105,000 |
+|---|--:|--:|--:|--:|
+| failed | 0 | 0 | at least 17% | at least 8% |
+| violations | 0 | 0 | lost | lost |
+| CPU for an effect, µs: servers; generator | 179; 75 | 182; 75 | lost | lost |
+| live p50; p99 | 81; 507 | 57; 292 | lost | lost |
+| certificate p50; p99; the slowest | 19.5; 46.9; 59.4 | 18.6; 46.7; 69.2 | lost | lost |
+| the generator's lateness, p99 | 7.0 | 6.3 | up to 128 | up to 284 |
+| calls that waited for a free caller | 49,347 | 6,405 | 3,371,509 | 2,772,436 |
+| cores: user; kernel; idle; disk; stolen | 15.9; 9.1; 5.4; 0.2; 0.3 | 16.0; 9.6; 5.1; 0.2; 0.0 | lost | lost |
+
+A fault in the script's printing pushed the *lost* figures out of the output that was kept. In both failed runs, the most effects failed because no caller had a free connection in time, and the next most with `OVERLOADED`.
+The generator was over 5 ms late at 90,000, so those runs show that the rate is carried, and their waits prove nothing about speed.
+
+| cores used; threads waiting for a core | 60,000 (new 3) | 90,000 |
+|---|--:|--:|
+| the generator | 5.2; 2.9 | 6.8; 8.2 |
+| three edges | 5.0; 1.9 | 6.5; 5.6 |
+| three sinks | 6.2; 2.7 | 6.0; 6.1 |
+| three authority nodes | 3.9; 3.2 | 3.6; 5.0 |
+| ten upstreams | 2.5; 4.1 | 2.3; 5.4 |
+| idle | 7.7 | 5.4 |
+
+| profile at 90,000 | system calls | the largest parts, with what they call |
+|---|--:|---|
+| the generator | 42% | TLS writes 33%, TLS reads 20% |
+| an edge | 40% | TLS writes 30%, the forwarder's flush 23%, the proxy's handler 18%, answers from the nodes 10% |
+| a sink | 17% | the runners 39%, of which applying is 15; starting batches 10%; allocation 8% |
+| an authority node | 14% | the runners 42%, tokens' MACs 13%, allocation 8% |
+
+No other function took more than 4% by itself.
+
+## What stands in the way
+
+1. **Calls slow down because threads wait for cores.** At 90,000, 30 threads waited for a core on average, while 26 ran and five cores idled. That wait doubled from 60,000, and the median effect took three to four times as long.
+   No thread was busy for over 45% of the time, the busiest leader for 44%, and the disk held 0.2 cores. [An earlier entry](threads-wait-while-cores-idle.md) studies such waits.
+2. **The callers that have one call under way run out first.** Calls that find no free connection rise from thousands to millions between 90,000 and 97,000, and the effects then time out and are retried. The report does not say whether these are JSON or proxied callers.
+3. **The edges are not capped near 1.3 cores.** Each has four threads and up to three loops, and used 2.2 cores at 90,000. They used less during the collapse at full size, when the generator took half of the machine.
+4. **The nodes' CPU does not follow the effects.** Sinks and authority took 10.1 cores at 60,000 and 9.6 at 90,000, although the shorter run had less to archive. The storm carries 150,000 on 6.1.
+   We guess that they pay for each message, round and wake-up, and that batches grow only once the machine is crowded. The machine sent 512,000 TCP segments a second, which is 5.7 for each effect.
+
+If that guess is right, fewer and larger messages between edges and nodes would free more cores than cheaper work for each effect. It has not been tried.
 
 ## At full size
 

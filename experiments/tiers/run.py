@@ -110,7 +110,7 @@ def summarize(report: Path) -> None:
     print(f"failed={counts['live_failed']}/{counts['live_offered']} violations={len(found['violations'])}")
     print("storms", [(s["revokes"], s["certificate_p50_ms"], s["certificate_p99_ms"]) for s in found["storms"]])
     for key in ("live_p50_ms", "live_p99_ms", "generator_lateness_p99_ms"):
-        print(key[:8], *(round(point[key] or -1) for point in found["series"][1:40:3]))
+        print(key[:8], *(f"{point[key] or 0:.4g}" for point in found["series"][1:40:3]))
     for refusal in found["refusals"][:4]:
         print(refusal["why"][:70], refusal["failed"], sum(refusal["attempts"].values()))
     print(*(note[:24] for note in found["notes"] if "calls waited" in note))
