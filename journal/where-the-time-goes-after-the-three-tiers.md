@@ -88,12 +88,27 @@ The generator was over 5 ms late at 90,000, so those runs show that the rate is 
 
 No other function took more than 4% by itself.
 
+### Inside a collapse
+
+Two more runs of the shortened copy offered 105,000 a second, and were stopped before their audits. The second set `GOMAXPROCS=32`, which lifts the limits on the nodes' and edges' threads. The figures are from 18 to 26 s.
+
+| | 90,000, for comparison | 105,000, profiled | 105,000, with 32 threads each |
+|---|--:|--:|--:|
+| thousands confirmed a second, in each 5 s after the first | 88 to 91 | 55 to 86 | 32 to 76 |
+| new connections a second | 82 | 1,250 | 3,817 |
+| cores: generator; edges; sinks; authority | 6.8; 6.5; 6.0; 3.6 | 13.1; 4.2; 5.3; 3.3 | 7.8; 7.8; 5.0; 3.1 |
+| threads waiting for a core | 30 | 43 | 123 |
+| cores idle; stolen | 5.4; 0.3 | 3.5; 0.4 | 4.9; 2.0 |
+
+In the profiled collapse, 37% of the generator ran from its timers, which is where retries start, and only 8% was handshakes. Handshakes were 14% of an edge.
+So retries, more than handshakes, seem to double the generator's cores. More threads did not prevent the collapse, although that run had more cores stolen.
+
 ## What stands in the way
 
 1. **Calls slow down because threads wait for cores.** At 90,000, 30 threads waited for a core on average, while 26 ran and five cores idled. That wait doubled from 60,000, and the median effect took three to four times as long.
    No thread was busy for over 45% of the time, the busiest leader for 44%, and the disk held 0.2 cores. [An earlier entry](threads-wait-while-cores-idle.md) studies such waits.
 2. **The callers that have one call under way run out first.** Calls that find no free connection rise from thousands to millions between 90,000 and 97,000, and the effects then time out and are retried. The report does not say whether these are JSON or proxied callers.
-3. **The edges are not capped near 1.3 cores.** Each has four threads and up to three loops, and used 2.2 cores at 90,000. They used less during the collapse at full size, when the generator took half of the machine.
+3. **The edges are not capped near 1.3 cores.** Each has four threads and up to three loops, and used 2.2 cores at 90,000. They fall to 1.4 each only in a collapse, when the generator takes 13 cores or more.
 4. **The nodes' CPU does not follow the effects.** Sinks and authority took 10.1 cores at 60,000 and 9.6 at 90,000, although the shorter run had less to archive. The storm carries 150,000 on 6.1.
    We guess that they pay for each message, round and wake-up, and that batches grow only once the machine is crowded. The machine sent 512,000 TCP segments a second, which is 5.7 for each effect.
 
