@@ -75,3 +75,6 @@ It took 28 minutes and about 29,500 s of processor time, beside other work that 
 A case of four minutes had an estimate of 15 s, so it started late, and the run ended with a minute of nothing else.
 
 The table now has that run's wall and processor times. Each job keeps the higher of its estimated and its measured cores. Many cases measured 0.0 to 0.2, since they mostly wait, but each begins by starting a cluster, and a hundred at once would starve each other.
+
+The second run had that table, an empty Go cache and the machine to itself. **All 1,190 jobs passed in 24 minutes and 31 seconds,** and no test tried again after a stall. It took about 10 GB of disk and 11 GB of `/dev/shm`.
+The code for those second tries is still there. It should go once more runs have shown no need for it.

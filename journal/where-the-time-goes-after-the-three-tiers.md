@@ -120,6 +120,25 @@ Six runs at 150,000 a second, three each of 485f962a and 453c4adc, **all collaps
 The one that ended confirmed 72,022 effects a second, failed 38% of its effects, and had no violation. Its certificates took 25.4 ms at the median and 62.4 at p99.
 An effect cost 170 µs at the servers and 209 at the generator. From 25 to 45 s the generator took 12.6 to 16.0 cores, each edge 0.9 to 1.4, each sink 1.2 to 1.6, and each authority node 0.7 to 1.4. Two to five cores idled.
 
+## Against the prototypes, on the same machine
+
+The prototypes had taken 135 µs an effect on 20 cores of another machine, so the gap could have been the machine's. All three tiers' prototypes, applied to 87737a38, therefore ran alternately with 625074a8.
+The workload was a 40 s copy of `real-fleet` at 60,000 a second, with the same rate of revokes. No run failed an effect, had a violation or a late generator, or lost over 0.2 cores to the host.
+
+| three runs each | the prototypes | the product |
+|---|--:|--:|
+| CPU for an effect, µs | 206, 190, 180 | 251, 247, 242 |
+| the edges' cores | 3.4, 3.3, 3.2 | 5.0, 5.1, 4.9 |
+| of those, in the kernel | 2.3, 2.2, 2.1 | 2.1, 2.2, 2.1 |
+| the sinks' cores | 6.4, 5.9, 5.6 | 6.2, 6.0, 5.9 |
+| the authority's cores | 2.8, 2.7, 2.5 | 3.9, 3.9, 3.8 |
+| certificate, p50, ms | 11.2, 10.2, 9.5 | 12.8, 12.0, 11.4 |
+| certificate, p99, ms | 26.5, 22.1, 19.1 | 39.1, 36.2, 24.0 |
+
+**About half of the gap is the machine and the rate, and half is ours.** The sinks are level with their prototype. The edges spend two and a half times as much in their own code, where the prototype had its own TLS records and no admission.
+The authority takes 1.2 cores more, and the prototype has [one leader for all shards](one-leader-for-all-shards.md). That these two causes explain the gaps is a guess from the tiers' own entries.
+Both builds send 360,000 TCP segments and switch threads 240,000 times a second, which is six and four for each effect. Even the prototypes are at five times the floor here, so closing that gap is not enough.
+
 ## Not measured
 
 The steps of a revoke were not stamped again, and nothing ran on separate machines. The drill's report has no p90. These runs do not separate each tier's gain from the others'.
