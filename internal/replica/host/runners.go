@@ -64,6 +64,9 @@ type runners struct {
 	gathering []*mailbox
 	calls     int
 	nextRound replica.Instant
+	// preludes run before the next round. inPrelude says that some are under way, and that the round waits for them.
+	preludes  []Prelude
+	inPrelude bool
 
 	// earliest is no later than any actor's wake time, or than the next round if an actor waits for that.
 	earliest, timerAt replica.Instant
@@ -89,7 +92,10 @@ func newRunners(life context.Context, now func() replica.Instant, network Networ
 		r.summon(now)
 	})
 	r.timerAt = replica.Never
-	context.AfterFunc(life, func() { r.timer.Stop() })
+	context.AfterFunc(life, func() {
+		r.timer.Stop()
+		r.runPreludes()
+	})
 	return r
 }
 
@@ -169,6 +175,13 @@ func (r *runners) gather(m *mailbox) {
 	if !m.gathering {
 		m.gathering, r.gathering = true, append(r.gathering, m)
 	}
+	r.askForRound()
+}
+
+func (r *runners) askForRound() {
+	if r.inPrelude {
+		return
+	}
 	now := r.now()
 	r.earliest = min(r.earliest, r.nextRound)
 	if r.earliest > now {
@@ -182,13 +195,13 @@ func (r *runners) expire(now replica.Instant) {
 	if now < r.earliest {
 		return
 	}
-	if len(r.gathering) > 0 && now >= r.nextRound {
-		r.nextRound, r.calls = now+min(time.Duration(r.calls-1)*gapPerCall, maxGap), 0
-		for _, m := range r.gathering {
-			m.gathering, m.called = false, true
-			r.schedule(m)
-		}
-		r.gathering = r.gathering[:0]
+	switch {
+	case !r.wantsRound() || now < r.nextRound:
+	case len(r.preludes) > 0:
+		r.inPrelude = true
+		r.push(task{job: func() { r.beginRoundAfterPreludes(now) }})
+	default:
+		r.beginRound(now)
 	}
 	for _, m := range r.actors {
 		if m.wakeAt <= now && !m.scheduled {
@@ -198,9 +211,20 @@ func (r *runners) expire(now replica.Instant) {
 	r.findEarliest()
 }
 
+func (r *runners) wantsRound() bool { return len(r.gathering)+len(r.preludes) > 0 && !r.inPrelude }
+
+func (r *runners) beginRound(now replica.Instant) {
+	r.nextRound, r.calls = now+min(time.Duration(r.calls-1)*gapPerCall, maxGap), 0
+	for _, m := range r.gathering {
+		m.gathering, m.called = false, true
+		r.schedule(m)
+	}
+	r.gathering = r.gathering[:0]
+}
+
 func (r *runners) findEarliest() {
 	r.earliest = replica.Never
-	if len(r.gathering) > 0 {
+	if r.wantsRound() {
 		r.earliest = r.nextRound
 	}
 	for _, m := range r.actors {
