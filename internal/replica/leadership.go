@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rootfence/rootfence/internal/base/timing"
 	"github.com/rootfence/rootfence/internal/replica/calls"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -36,7 +37,7 @@ type leadership struct {
 	// hurried says that a revoke waits for one of them.
 	hurried bool
 	// callbacks has one place for each proposal that is not yet applied.
-	callbacks      []func(any)
+	callbacks      []callback
 	unappliedBytes int
 	lastIndex      uint64
 
@@ -51,6 +52,11 @@ type leadership struct {
 	recentCommit, nextRecentCommit uint64
 
 	passes map[topology.NodeID]promisedPass
+}
+
+type callback struct {
+	applied    func(any)
+	proposedAt Instant
 }
 
 type confirmedReads struct {
@@ -174,8 +180,12 @@ func (l *leadership) flush() {
 }
 
 func (l *leadership) apply(entry Entry) {
-	applied := l.callbacks[0]
-	l.callbacks[0], l.callbacks = nil, l.callbacks[1:]
+	applied, commits := l.callbacks[0].applied, &timing.SinkCommit
+	if g := l.r.group(); g != nil && (g.Kind == topology.KindAuthority || g.Kind == topology.KindControl) {
+		commits = &timing.ShardCommit
+	}
+	commits.Observe(l.r.now-l.callbacks[0].proposedAt, 1)
+	l.callbacks[0], l.callbacks = callback{}, l.callbacks[1:]
 	l.unappliedBytes -= len(entry.Data)
 	entry.Awaited = applied != nil
 	if result := l.r.machine.Apply(entry); applied != nil {
@@ -232,7 +242,7 @@ func (l *leadership) Propose(data []byte, applied func(result any)) {
 		panic("replica: a proposal is empty or does not fit in a frame")
 	}
 	l.unsent = append(l.unsent, &raftpb.Entry{Data: data})
-	l.callbacks = append(l.callbacks, applied)
+	l.callbacks = append(l.callbacks, callback{applied, l.r.now})
 	l.unappliedBytes += len(data)
 }
 

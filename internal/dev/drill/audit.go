@@ -30,7 +30,7 @@ func (r *run) audit(ctx context.Context) *measure.Samples {
 	}
 	samples := measure.Take(r.rec, r.w)
 	r.peaks[measure.AuditSeconds], r.peaks[measure.MemoryGiB] = seconds(r.rec.Now()-began), r.meter.peakGiB()
-	samples.Groups = r.groups
+	samples.Groups, samples.Processes = r.groups, r.processes
 	for name, peak := range r.peaks {
 		samples.Peaks[name] = peak
 	}

@@ -47,6 +47,9 @@ type Report struct {
 	// Groups has each group's busy share, the busiest first. Refusals says why live effects were refused.
 	Groups   []measure.Group   `json:"groups"`
 	Refusals []measure.Refusal `json:"refusals"`
+	// Callers has the live effects' waits for each kind of caller, and Tiers the steps that the servers have timed.
+	Callers []measure.Spread `json:"callers"`
+	Tiers   []measure.Tier   `json:"tiers"`
 	// Notes are about parts of the workload that were not carried out, and Caveats about the measures.
 	Notes   []string        `json:"notes"`
 	Caveats []string        `json:"caveats"`
@@ -111,6 +114,7 @@ func (r *Report) conclude(samples *measure.Samples) {
 	r.Violations, r.Faults, r.Notes, r.Missed = nonNil(r.Violations), nonNil(r.Faults), nonNil(r.Notes), []string{}
 	r.Caveats, r.Outages = nonNil(samples.Caveats()), nonNil(samples.Outages())
 	r.Groups, r.Refusals = nonNil(samples.Groups), nonNil(samples.Refusals())
+	r.Callers, r.Tiers = nonNil(samples.ByCaller()), nonNil(samples.Tiers())
 	for _, name := range slices.Sorted(maps.Keys(r.Limits)) {
 		// Written this way round, a measure that could not be taken misses its limit.
 		if met := float64(r.Measures[name]) <= r.Limits[name]; !met {

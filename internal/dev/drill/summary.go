@@ -32,6 +32,7 @@ func (r *Report) WriteSummary(w io.Writer) error {
 	s := &summary{Report: r}
 	s.writeTraffic()
 	s.writeEvents()
+	s.writeSteps()
 	s.writeGroups()
 	s.writeRefusals()
 	s.line("audited", "%d ledger rows and %d certificates in %v s, after %v s of set-up", r.Counts[measure.LedgerRows],

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/internal/base/readloop"
+	"github.com/rootfence/rootfence/internal/base/timing"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/intake"
@@ -23,6 +24,7 @@ const (
 // batches is the part of a link that has the calls which are not yet written.
 type batches struct {
 	unwritten []batch
+	gathering timing.Gathering
 	// key is the API key that the node was last told.
 	key    string
 	writes uint64
@@ -42,6 +44,7 @@ type batch struct {
 
 func (k *link) add(s slot, key, service string, request []byte) {
 	into := k.batchFor(key, service, s.Op.Batch())
+	k.gathering.Join(k.loop.Now())
 	into.frame = framing.AppendBatched(into.frame, s.Op, k.occupy(s), request)
 	if into.calls++; into.calls == batchCalls || len(into.frame) >= batchBytes {
 		k.send()
@@ -97,6 +100,7 @@ func (k *link) send() {
 		}
 	}
 	k.unwritten, k.writes = k.unwritten[:0], k.writes+1
+	k.gathering.Leave(&timing.Batch)
 	k.wire.Send()
 }
 
@@ -117,5 +121,5 @@ func (k *link) divertUnwritten() {
 			}
 		}
 	}
-	k.unwritten = k.unwritten[:0]
+	k.unwritten, k.gathering = k.unwritten[:0], timing.Gathering{}
 }

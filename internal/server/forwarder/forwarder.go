@@ -18,6 +18,7 @@ import (
 
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/base/readloop"
+	"github.com/rootfence/rootfence/internal/base/timing"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/intake"
 	"github.com/rootfence/rootfence/reason"
@@ -47,6 +48,7 @@ type Forwarder struct {
 	counts *Counts
 	// direct counts the calls that counts still lacks.
 	direct uint64
+	waits  timing.Tally
 
 	routes map[client.Way]*route
 	links  map[linkName]*link
@@ -139,6 +141,7 @@ func (f *Forwarder) Flush() time.Time {
 	if !f.watchAt.IsZero() && !now.Before(f.watchAt) {
 		f.watch(now)
 	}
+	f.waits.Flush()
 	if f.answers.Flush(); f.direct > 0 {
 		f.counts.Direct.Add(f.direct)
 		f.direct = 0

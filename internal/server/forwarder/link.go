@@ -10,6 +10,7 @@ import (
 
 	"github.com/rootfence/rootfence/client"
 	"github.com/rootfence/rootfence/internal/base/readloop"
+	"github.com/rootfence/rootfence/internal/base/timing"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/intake"
 	"github.com/rootfence/rootfence/reason"
@@ -240,7 +241,21 @@ func (k *link) conclude(id uint64, answer []byte) {
 	if waited := now.Sub(s.takenAt) - k.roundTrip; k.purpose == work && s.showsLoad(why, waited) {
 		r.credit.note(waited, r.weight, now)
 	}
+	k.waits.Add(stepOf(s.Op), now.Sub(s.takenAt))
 	k.answers.Give(&s.Ticket, answer)
+}
+
+func stepOf(op framing.Op) *timing.Histogram {
+	switch op {
+	case framing.Spawn:
+		return &timing.SpawnAnswer
+	case framing.Commit:
+		return &timing.CommitAnswer
+	case framing.Settle:
+		return &timing.SettleAnswer
+	default:
+		return &timing.AdmitAnswer
+	}
 }
 
 // showsLoad reports that the answer's time tells how well its leader keeps up. A slow upstream, an election and

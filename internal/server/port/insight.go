@@ -18,10 +18,11 @@ import (
 // maxScrapes bounds the readers of /metrics at one time on each port, since it needs no key.
 const maxScrapes = 8
 
-// NewMetrics returns a registry of those metrics, the runtime's and the process's.
+// NewMetrics returns a registry of those metrics, the timings, the runtime's and the process's.
 func NewMetrics(own ...prometheus.Collector) *prometheus.Registry {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	metrics.MustRegister(unchecked(collectTimings), unchecked(new(cores).collect))
 	metrics.MustRegister(own...)
 	return metrics
 }

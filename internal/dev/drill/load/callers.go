@@ -173,3 +173,12 @@ func (d *delivery) callThinly(pool *thin.Pool) {
 	}
 	pool.Send(&d.call)
 }
+
+var callerKinds = [...]record.CallerKind{
+	thin.Frames: record.Frames, thin.JSON: record.JSON, thin.Proxied: record.Proxied,
+}
+
+func (d *delivery) answeredThinly(answer thin.Answer, err error) {
+	d.sending.Kind, d.sending.Queued = callerKinds[d.call.Protocol], d.sending.Queued+d.call.Queued
+	d.answered(answer.Receipt, err)
+}

@@ -23,8 +23,11 @@ type Samples struct {
 	Confirmations map[string]map[int]activity `json:"confirmations"`
 	// Refused has the reasons why live effects were refused, by their text.
 	Refused map[string]Refusal `json:"refused"`
-	// Groups is for the caller of Take to fill in. Of several generators, one has it.
-	Groups []Group `json:"groups,omitempty"`
+	// Callers has the waits of a sample of the live effects, by their kind of caller.
+	Callers map[string]Histogram `json:"callers"`
+	// Groups and Processes are for the caller of Take to fill in. Of several generators, one has them.
+	Groups    []Group   `json:"groups,omitempty"`
+	Processes []Process `json:"processes,omitempty"`
 }
 
 // Second is the requests that were due in one second.
@@ -129,7 +132,7 @@ const (
 func newSamples(seconds int) *Samples {
 	s := &Samples{
 		Waits: map[string]Histogram{}, Counts: map[string]int64{}, Peaks: map[string]Value{},
-		Confirmations: map[string]map[int]activity{}, Refused: map[string]Refusal{},
+		Confirmations: map[string]map[int]activity{}, Refused: map[string]Refusal{}, Callers: map[string]Histogram{},
 	}
 	for _, name := range []string{
 		pacedNet, finish, stopAck, stopCertificate, operatorLate, calm, stormy, flooded, refusal,
@@ -163,7 +166,10 @@ func Merge(parts ...*Samples) *Samples {
 		for i, storm := range part.Storms {
 			s.Storms[i].merge(storm)
 		}
-		s.Groups = append(s.Groups, part.Groups...)
+		s.Groups, s.Processes = append(s.Groups, part.Groups...), append(s.Processes, part.Processes...)
+		for name, waits := range part.Callers {
+			s.callerWaits(name).Merge(waits)
+		}
 		for _, refusal := range part.Refused {
 			s.addRefusal(refusal)
 		}

@@ -53,6 +53,7 @@ func Take(r *record.Record, w *workload.Workload) *Samples {
 	t.takeEndings(s)
 	t.takeCounts(s)
 	t.takeRefusedAttempts(s)
+	t.takeSendings(s)
 
 	var mu sync.Mutex
 	parts := []*Samples{s}

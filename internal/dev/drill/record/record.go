@@ -71,6 +71,7 @@ type Record struct {
 	Replays  Slab[uint32, Replay]
 	Rebinds  Slab[uint32, Rebind]
 	Calls    Slab[uint32, UpstreamCall]
+	Sendings Slab[uint32, Sending]
 	Finishes Slab[uint32, Finish]
 	Respawns Slab[uint32, Respawn]
 	// Stops has each stop under the carrier that it names.

@@ -67,7 +67,7 @@ func (l *lane) offer(free *link) {
 	}
 	l.mu.Unlock()
 	for _, call := range calls {
-		if !free.send(call) {
+		if call.leaveQueue(); !free.send(call) {
 			l.submit(call)
 		}
 	}
@@ -87,6 +87,7 @@ func (l *lane) expire(now time.Time, stopped bool) {
 	})
 	l.mu.Unlock()
 	for _, call := range expired {
+		call.leaveQueue()
 		call.Done(Answer{}, errNoCaller)
 	}
 }

@@ -40,9 +40,14 @@ type Call struct {
 	Timeout         time.Duration
 	// Done must not block.
 	Done func(Answer, error)
+	// The pool sets these: what its caller speaks, and how long it has waited for a free connection.
+	Protocol Protocol
+	Queued   time.Duration
 
 	deadline time.Time
 }
+
+func (c *Call) leaveQueue() { c.Queued = c.Timeout - time.Until(c.deadline) }
 
 // Answer is a spawn's carriers or an effect's receipt.
 type Answer struct {
@@ -123,7 +128,9 @@ func Open(ctx context.Context, config Config) (*Pool, error) {
 // Send has a caller make the call. If that caller's whole lane is busy or disconnected, the call waits its turn.
 func (p *Pool) Send(call *Call) {
 	call.deadline = time.Now().Add(call.Timeout)
-	p.callers[rand.IntN(len(p.callers))].lane.submit(call)
+	c := p.callers[rand.IntN(len(p.callers))]
+	call.Protocol = c.protocol
+	c.lane.submit(call)
 }
 
 // Waited returns how many calls have found no caller free.

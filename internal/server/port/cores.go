@@ -1,0 +1,67 @@
+package port
+
+import (
+	"os"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/procfs"
+)
+
+var (
+	coreTime = prometheus.NewDesc("rootfence_machine_core_seconds_total",
+		"What the cores that this process may run on have done, for any process.", []string{"mode"}, nil)
+	coreWait = prometheus.NewDesc("rootfence_core_wait_seconds_total",
+		"Time in which this process's threads were ready, and waited for a core.", nil, nil)
+)
+
+// cores exports what Linux says of the machine's processors. Elsewhere it exports nothing.
+type cores struct {
+	mu sync.Mutex
+	// waits has each thread's total at the last scrape, so that the sum does not fall when a thread ends.
+	waits  map[int]uint64
+	waited uint64
+}
+
+func (c *cores) collect(out chan<- prometheus.Metric) {
+	for mode, seconds := range readCoreModes() {
+		out <- prometheus.MustNewConstMetric(coreTime, prometheus.CounterValue, seconds, mode)
+	}
+	threads, _ := procfs.AllThreads(os.Getpid()) // Without them there is no figure.
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	waits := map[int]uint64{}
+	for _, thread := range threads {
+		if stat, err := thread.Schedstat(); err == nil {
+			waits[thread.PID] = stat.WaitingNanoseconds
+			c.waited += stat.WaitingNanoseconds - min(c.waits[thread.PID], stat.WaitingNanoseconds)
+		}
+	}
+	if c.waits = waits; len(waits) > 0 {
+		out <- prometheus.MustNewConstMetric(coreWait, prometheus.CounterValue, float64(c.waited)/1e9)
+	}
+}
+
+func readCoreModes() map[string]float64 {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil
+	}
+	self, err := fs.Self()
+	if err != nil {
+		return nil
+	}
+	status, _ := self.NewStatus() // Either failure leaves no cores to sum.
+	stat, _ := fs.Stat()
+	modes := map[string]float64{}
+	for _, number := range status.CpusAllowedList {
+		if core, online := stat.CPU[int64(number)]; online {
+			modes["computing"] += core.User + core.Nice
+			modes["kernel"] += core.System + core.IRQ + core.SoftIRQ
+			modes["withheld"] += core.Steal
+			modes["disk"] += core.Iowait
+			modes["idle"] += core.Idle
+		}
+	}
+	return modes
+}
