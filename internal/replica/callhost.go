@@ -26,6 +26,8 @@ func (h callHost) Offer(group topology.GroupID, q *calls.Request) {
 
 func priorityOf(q *calls.Request) Priority {
 	switch {
+	case q.Gathered && q.Class == calls.Urgent:
+		return GatheredUrgent
 	case q.Gathered:
 		return Gathered
 	case q.Class == calls.Urgent:

@@ -57,6 +57,8 @@ const (
 	Background
 	// Gathered events are Normal ones that need not run before the node's next round.
 	Gathered
+	// GatheredUrgent events are the same for Urgent ones.
+	GatheredUrgent
 )
 
 // LogActor is the name of the actor that writes the shared log.

@@ -191,6 +191,9 @@ func (c *Cache) Authorize(key string, anyOf ...access.Role) (actor string, err e
 	return c.AuthorizeLastKnown(key, anyOf...)
 }
 
+// KeyAtHand reports that Authorize would now answer for the key without waiting.
+func (c *Cache) KeyAtHand(key string) bool { return c.Current() && !c.KeysInDoubt() && !c.isToken(key) }
+
 var (
 	errNoLease = reason.StaleView.Errorf("this node has not heard from the control group lately, " +
 		"so it cannot tell whether the API key was revoked; try again, or try another node")

@@ -56,6 +56,9 @@ type call struct {
 
 // World has two shards, and two partitions each of the atomic "pay" and the external "mail".
 type World struct {
+	// Awaited is that of all partitions.
+	Awaited sink.Awaited
+
 	T       *testing.T
 	Now     time.Duration
 	Layout  *topology.Map
@@ -135,7 +138,7 @@ func (w *World) start(spec *topology.Group, db store.DB, index uint64) {
 	open := authority.Open(authority.Config{SigningKeyID: "authority"})
 	if spec.Kind == topology.KindSink {
 		open = sink.Open(sink.Config{
-			Cluster: Cluster, Signers: w.Signers, Archive: w.SinkArchive,
+			Cluster: Cluster, Signers: w.Signers, Archive: w.SinkArchive, Awaited: &w.Awaited,
 			Atomic: map[string]service.Atomic{spec.Service: counter{}}, LedgerMemory: 1 << 20,
 		})
 	}

@@ -131,6 +131,7 @@ func (r *role) Request(request proto.Message, reply replica.Reply) {
 
 func (r *role) Step() replica.Instant {
 	r.roots.Trim()
+	r.showAwaited()
 	now := r.leader.Now()
 	if r.leader.Suspect() {
 		return min(r.archivist.Worker.Step(now), r.scheduler.Step(now))

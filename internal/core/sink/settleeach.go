@@ -114,11 +114,10 @@ func (m *machine) settleOne(s settled, at stamp, out *applied) (sequence uint64,
 // holdsUpAnother reports that a revoke or a suspension waits for a permit that the operation may close.
 // Such a permit is never young.
 func (r *role) holdsUpAnother(op *Op) bool {
-	suspends := len(r.stepWaiters)+len(r.service.waiters) > 0
-	if r.permits.fencedBytes == 0 && !suspends {
+	if !r.awaitsPermits() {
 		return false
 	}
-	awaited := func(p *permit) bool { return p.isFenced() || suspends && p.isSuspended() }
+	awaited := func(p *permit) bool { return p.isFenced() || r.suspends() && p.isSuspended() }
 	if op.Kind != SettleEach {
 		return awaited(r.permits.findFull(op.Carrier, op.Key))
 	}

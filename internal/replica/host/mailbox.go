@@ -26,6 +26,8 @@ var queueOf = [...]struct{ queue, limit int }{
 	replica.Normal:     {normalQueue, 1 << 13},
 	replica.Background: {backgroundQueue, 1 << 13},
 	replica.Gathered:   {normalQueue, 1 << 13},
+
+	replica.GatheredUrgent: {urgentQueue, 1 << 15},
 }
 
 // timePerTurn is how long a turn goes on with each queue. It runs at least one event of each, which
@@ -73,7 +75,7 @@ func (m *mailbox) Post(priority replica.Priority, event func()) bool {
 	m.waiting[to.queue]++
 	switch priority {
 	case replica.Quiet:
-	case replica.Gathered:
+	case replica.Gathered, replica.GatheredUrgent:
 		r.gather(m)
 	default:
 		r.schedule(m)

@@ -43,7 +43,8 @@ func TestANodeThatStopsLeavesNoPreludeWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		life, end := context.WithCancel(t.Context())
 		b, began := &bench{}, time.Now()
-		b.runners = newRunners(life, func() replica.Instant { return time.Since(began) }, b, func(run func()) { go run() })
+		now := func() replica.Instant { return time.Since(began) }
+		b.runners = newRunners(life, now, b, func(run func()) { go run() })
 		noting := func(what string) Prelude {
 			return func() int {
 				b.note(what)()

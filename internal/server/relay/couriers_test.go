@@ -43,14 +43,14 @@ func TestBatchesThatShareCouriersSendEachAnswerOnceAndInOrder(t *testing.T) {
 		for i := range tickets {
 			tickets[i] = intake.Ticket{Caller: &conn, ID: batch*calls + uint64(i)}
 		}
-		Answer(&couriers, nil, 1, tickets, false, func(out *Outbox[*apiv1.SinkAnswer]) {
-			go func() {
-				for i := range uint64(calls) {
-					out.Give([]*apiv1.SinkAnswer{{Id: i + 1}})
-					runtime.Gosched()
-				}
-			}()
-		})
+		out := new(Outbox[*apiv1.SinkAnswer])
+		go func() {
+			for i := range uint64(calls) {
+				out.Give([]*apiv1.SinkAnswer{{Id: i + 1}})
+				runtime.Gosched()
+			}
+		}()
+		Answer(&couriers, nil, 1, tickets, out)
 	}
 	conn.owed.Wait()
 	conn.mu.Lock()

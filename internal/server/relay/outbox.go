@@ -74,6 +74,17 @@ func (o *Outbox[Answer]) Give(answers []Answer) {
 	}
 }
 
+// await has the first parts passed on, whether or not they have come yet.
+func (o *Outbox[Answer]) await() {
+	o.mu.Lock()
+	none := len(o.ready) == 0
+	o.asleep = none
+	o.mu.Unlock()
+	if !none {
+		o.wake()
+	}
+}
+
 // drain passes on parts until none is ready, and returns how many calls are still owed.
 func (o *Outbox[Answer]) drain(take func([]Part[Answer])) int {
 	var parts []Part[Answer]

@@ -2,7 +2,6 @@ package sinkapi
 
 import (
 	"slices"
-	"strings"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -16,8 +15,6 @@ import (
 	"github.com/rootfence/rootfence/internal/server/traffic"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/pb"
-	"github.com/rootfence/rootfence/internal/wire/topology"
-	"github.com/rootfence/rootfence/token"
 )
 
 // convoy is the commits of a batch that one partition's embedded upstream carries out.
@@ -29,57 +26,47 @@ type convoy struct {
 	// admit has all that the admissions share, and request is the one that they are being written to.
 	admit   sink.Op
 	request *request
-	// ids and carriers are in the order of the seats.
-	ids      []uint64
-	carriers []ident.Carrier
+	// riders are in the order of the seats.
+	riders []rider
 	// leftOut has, by id, what a receipt lacks to be whole, for the calls that ask for that.
 	leftOut map[uint64]*apiv1.Receipt
 
 	// mu guards replies, which has those to the admissions that nobody has taken. Their taker holds unpacking.
 	mu, unpacking sync.Mutex
 	replies       []reply
-
-	// few is the memory of the slices above, until they outgrow it.
-	few struct {
-		replies  [1]reply
-		seats    [fewSeats]*guard.Seat
-		ids      [fewSeats]uint64
-		carriers [fewSeats]ident.Carrier
-	}
+	firstReply    [1]reply
 }
 
-const fewSeats = 8
+// rider is what a seat's answer needs.
+type rider struct {
+	id      uint64
+	carrier ident.Carrier
+}
 
-func (b *batch) addExternal(h *hosted, partition *topology.Group, t *token.Token, call *apiv1.SinkCall) error {
-	at := slices.IndexFunc(b.convoys, func(c *convoy) bool { return c.road.partition.ID == partition.ID })
+func (b *batch) addExternal(call *checkedCall) error {
+	h, seat := call.hosted, call.seat
+	at := slices.IndexFunc(b.convoys, func(c *convoy) bool { return c.road.partition.ID == call.partition.ID })
 	if at < 0 {
-		c, err := b.newConvoy(h.roadTo(partition))
+		c, err := b.newConvoy(h.roadTo(call.partition))
 		if err != nil {
+			h.runner.Places.Leave(call.op.Carrier)
 			return err
 		}
 		at, b.convoys = len(b.convoys), append(b.convoys, c)
 	}
-	c, commit := b.convoys[at], call.Commit
-	if err := h.runner.Places.Enter(t.Carrier); err != nil {
-		return err
-	}
-	seat, err := c.Add(t, commit.Token, commit.Key, commit.Payload)
-	if err != nil {
-		h.runner.Places.Leave(t.Carrier)
-		return err
-	}
-	a, op := seat.Attempt(), &c.admit
+	c, a := b.convoys[at], seat.Attempt()
+	c.Add(seat)
+	op := &c.admit
 	op.Carrier, op.Key, op.PayloadDigest = a.Carrier, codec.BytesOf(a.Key), a.PayloadDigest
 	op.Holder = codec.BytesOf(seat.Holder())
 	c.request.add(0, op, false)
-	c.ids, c.carriers = append(c.ids, call.Id), append(c.carriers, t.Carrier)
-	if commit.WholeReceipt {
+	c.riders = append(c.riders, rider{call.id, a.Carrier})
+	if call.whole {
 		if c.leftOut == nil {
 			c.leftOut = map[uint64]*apiv1.Receipt{}
 		}
-		c.leftOut[call.Id] = &apiv1.Receipt{
-			Carrier: t.Carrier.String(), Service: h.name, Key: strings.Clone(commit.Key),
-			PayloadDigest: slices.Clone(a.PayloadDigest),
+		c.leftOut[call.id] = &apiv1.Receipt{
+			Carrier: a.Carrier.String(), Service: h.name, Key: a.Key, PayloadDigest: slices.Clone(a.PayloadDigest),
 		}
 	}
 	if c.request.full() {
@@ -92,8 +79,9 @@ func (b *batch) addExternal(h *hosted, partition *topology.Group, t *token.Token
 // newConvoy checks once what the admissions share.
 func (b *batch) newConvoy(r *road) (*convoy, error) {
 	h, c := r.hosted, &convoy{road: r, out: b.out, room: b.room}
-	c.Owner, c.Seats, c.ids, c.carriers = c, c.few.seats[:0], c.few.ids[:0], c.few.carriers[:0]
-	c.replies = c.few.replies[:0]
+	seats := r.usualSeats.Load()
+	c.Owner, c.Seats, c.riders = c, make([]*guard.Seat, 0, seats), make([]rider, 0, seats)
+	c.replies = c.firstReply[:0]
 	h.runner.Begin(&c.Convoy, r, c.report)
 	shared := apiv1.AdmitRequest{Holder: "guard"} // Each seat's own holder takes the place of this one.
 	c.Admission(&shared)
@@ -116,6 +104,7 @@ func (c *convoy) send() {
 	if len(c.Seats) == 0 {
 		return
 	}
+	c.road.usualSeats.Store(roomFor(len(c.Seats)))
 	c.out.Owe(len(c.Seats))
 	c.Start()
 	c.request.call(func(results *pb.Results, err error) {
@@ -146,7 +135,7 @@ func (c *convoy) eachAdmitted(visit func(seat *guard.Seat, position int, result 
 
 func (c *convoy) appendReceipts(all []*apiv1.SinkAnswer, rows []committed, now traffic.Time) []*apiv1.SinkAnswer {
 	r, slabs := c.road, c.room.slabs()
-	r.hosted.runner.Places.LeaveEach(len(rows), func(i int) ident.Carrier { return c.carriers[rows[i].place] })
+	r.hosted.runner.Places.LeaveEach(len(rows), func(i int) ident.Carrier { return c.riders[rows[i].place].carrier })
 	for i := range rows {
 		row, answer, receipt := &rows[i], slabs.answers.next(len(rows)), slabs.receipts.next(len(rows))
 		receipt.Id = appendID(&slabs.text, r.rowPrefix, row.sequence)
@@ -154,9 +143,9 @@ func (c *convoy) appendReceipts(all []*apiv1.SinkAnswer, rows []committed, now t
 		receipt.Root, receipt.Epoch, receipt.TimeMs = row.root.Name(), row.root.Epoch(), row.timeMs
 		receipt.Outcome, receipt.Result = ident.Committed.String(), row.result
 		receipt.ExternalRef = codec.View(row.externalRef)
-		answer.Id, answer.Receipt = c.ids[row.place], receipt
+		answer.Id, answer.Receipt = c.riders[row.place].id, receipt
 		r.hosted.meter.Note(now, func() traffic.Call {
-			return traffic.Call{Root: row.root, Carrier: c.carriers[row.place]}
+			return traffic.Call{Root: row.root, Carrier: c.riders[row.place].carrier}
 		})
 		all = append(all, c.makeWhole(answer))
 	}
@@ -174,14 +163,14 @@ func (c *convoy) makeWhole(answer *apiv1.SinkAnswer) *apiv1.SinkAnswer {
 // report takes the effects that have ended in the guard.
 func (c *convoy) report(finished []guard.Finished) {
 	for _, f := range finished {
-		c.road.hosted.runner.Places.Leave(c.carriers[f.Index])
+		c.road.hosted.runner.Places.Leave(c.riders[f.Index].carrier)
 	}
 	part := relay.Part[*apiv1.SinkAnswer]{Via: c.road.partition.ID, Calls: len(finished)}
 	part.Unpack = func(all []*apiv1.SinkAnswer) []*apiv1.SinkAnswer {
 		var refusals relay.Refusals
 		for _, f := range finished {
 			answer := c.room.slabs().answers.next(len(finished))
-			answer.Id = c.ids[f.Index]
+			answer.Id = c.riders[f.Index].id
 			if err := effects.Failure(f); err != nil {
 				answer.Error = refusals.Detail(err)
 			} else {
