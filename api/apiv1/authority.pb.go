@@ -1853,8 +1853,11 @@ type StreamedCertificate struct {
 	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// These two are as in GetCertificateResponse.
-	Revision      uint32 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	Envelope      []byte `protobuf:"bytes,4,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	Revision uint32 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Envelope []byte `protobuf:"bytes,4,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	// It is not signed, and may be absent: only the leader that took an operator's cut times the revoke, it
+	// remembers the last 1,024, and it times no more while that many are pending.
+	Timing        *RevokeTiming `protobuf:"bytes,5,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1917,6 +1920,208 @@ func (x *StreamedCertificate) GetEnvelope() []byte {
 	return nil
 }
 
+func (x *StreamedCertificate) GetTiming() *RevokeTiming {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
+// What a finished revoke waited for.
+type RevokeTiming struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order. Together they last from the cut's arrival at the shard until the certificate was signed.
+	Steps []*RevokeStep `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
+	// In the order in which they finished. A node of release 0.7.0 says nothing of its partitions.
+	Partitions    []*PartitionTiming `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTiming) Reset() {
+	*x = RevokeTiming{}
+	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTiming) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTiming) ProtoMessage() {}
+
+func (x *RevokeTiming) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTiming.ProtoReflect.Descriptor instead.
+func (*RevokeTiming) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *RevokeTiming) GetSteps() []*RevokeStep {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *RevokeTiming) GetPartitions() []*PartitionTiming {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+type RevokeStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "cut", "delivery", "fence", "permits", "leaf", "releases", "evidence" or "signing".
+	Step   string `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	Micros uint32 `protobuf:"varint,2,opt,name=micros,proto3" json:"micros,omitempty"`
+	// Where it happened: the root's shard, or the partition that finished last.
+	Group         string `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeStep) Reset() {
+	*x = RevokeStep{}
+	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeStep) ProtoMessage() {}
+
+func (x *RevokeStep) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeStep.ProtoReflect.Descriptor instead.
+func (*RevokeStep) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *RevokeStep) GetStep() string {
+	if x != nil {
+		return x.Step
+	}
+	return ""
+}
+
+func (x *RevokeStep) GetMicros() uint32 {
+	if x != nil {
+		return x.Micros
+	}
+	return 0
+}
+
+func (x *RevokeStep) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+type PartitionTiming struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	// The partition's leader.
+	Node string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// How long the fence took to commit, the open permits to settle after that, and the leaf to be made.
+	FenceMicros   uint32 `protobuf:"varint,3,opt,name=fence_micros,json=fenceMicros,proto3" json:"fence_micros,omitempty"`
+	PermitsMicros uint32 `protobuf:"varint,4,opt,name=permits_micros,json=permitsMicros,proto3" json:"permits_micros,omitempty"`
+	LeafMicros    uint32 `protobuf:"varint,5,opt,name=leaf_micros,json=leafMicros,proto3" json:"leaf_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartitionTiming) Reset() {
+	*x = PartitionTiming{}
+	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionTiming) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionTiming) ProtoMessage() {}
+
+func (x *PartitionTiming) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionTiming.ProtoReflect.Descriptor instead.
+func (*PartitionTiming) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *PartitionTiming) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *PartitionTiming) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *PartitionTiming) GetFenceMicros() uint32 {
+	if x != nil {
+		return x.FenceMicros
+	}
+	return 0
+}
+
+func (x *PartitionTiming) GetPermitsMicros() uint32 {
+	if x != nil {
+		return x.PermitsMicros
+	}
+	return 0
+}
+
+func (x *PartitionTiming) GetLeafMicros() uint32 {
+	if x != nil {
+		return x.LeafMicros
+	}
+	return 0
+}
+
 // It has roots, or an incident_id, or a period. For the last two, the authority lists the epochs itself, and signs
 // those that are not final as pending. They need cluster version 6.
 type SignIndexRequest struct {
@@ -1937,7 +2142,7 @@ type SignIndexRequest struct {
 
 func (x *SignIndexRequest) Reset() {
 	*x = SignIndexRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2154,7 @@ func (x *SignIndexRequest) String() string {
 func (*SignIndexRequest) ProtoMessage() {}
 
 func (x *SignIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[32]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2167,7 @@ func (x *SignIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIndexRequest.ProtoReflect.Descriptor instead.
 func (*SignIndexRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{32}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SignIndexRequest) GetRoots() []*commonv1.RootEpoch {
@@ -2010,7 +2215,7 @@ type SignIndexResponse struct {
 
 func (x *SignIndexResponse) Reset() {
 	*x = SignIndexResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2227,7 @@ func (x *SignIndexResponse) String() string {
 func (*SignIndexResponse) ProtoMessage() {}
 
 func (x *SignIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[33]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2240,7 @@ func (x *SignIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIndexResponse.ProtoReflect.Descriptor instead.
 func (*SignIndexResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{33}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SignIndexResponse) GetEnvelope() string {
@@ -2056,7 +2261,7 @@ type ListAcceptancesRequest struct {
 
 func (x *ListAcceptancesRequest) Reset() {
 	*x = ListAcceptancesRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2273,7 @@ func (x *ListAcceptancesRequest) String() string {
 func (*ListAcceptancesRequest) ProtoMessage() {}
 
 func (x *ListAcceptancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[34]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2286,7 @@ func (x *ListAcceptancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcceptancesRequest.ProtoReflect.Descriptor instead.
 func (*ListAcceptancesRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{34}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListAcceptancesRequest) GetRoot() string {
@@ -2122,7 +2327,7 @@ type ListAcceptancesResponse struct {
 
 func (x *ListAcceptancesResponse) Reset() {
 	*x = ListAcceptancesResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[35]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2339,7 @@ func (x *ListAcceptancesResponse) String() string {
 func (*ListAcceptancesResponse) ProtoMessage() {}
 
 func (x *ListAcceptancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[35]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2352,7 @@ func (x *ListAcceptancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcceptancesResponse.ProtoReflect.Descriptor instead.
 func (*ListAcceptancesResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{35}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListAcceptancesResponse) GetAcceptances() []*commonv1.Receipt {
@@ -2210,7 +2415,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[36]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2427,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[36]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2440,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{36}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Root) GetRoot() string {
@@ -2351,7 +2556,7 @@ type ListRootsRequest struct {
 
 func (x *ListRootsRequest) Reset() {
 	*x = ListRootsRequest{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[37]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2568,7 @@ func (x *ListRootsRequest) String() string {
 func (*ListRootsRequest) ProtoMessage() {}
 
 func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[37]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2581,7 @@ func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsRequest.ProtoReflect.Descriptor instead.
 func (*ListRootsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{37}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListRootsRequest) GetLabels() map[string]string {
@@ -2472,7 +2677,7 @@ type ListRootsResponse struct {
 
 func (x *ListRootsResponse) Reset() {
 	*x = ListRootsResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[38]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2689,7 @@ func (x *ListRootsResponse) String() string {
 func (*ListRootsResponse) ProtoMessage() {}
 
 func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[38]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2702,7 @@ func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsResponse.ProtoReflect.Descriptor instead.
 func (*ListRootsResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{38}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListRootsResponse) GetRoots() []*Root {
@@ -2548,7 +2753,7 @@ type Carrier struct {
 
 func (x *Carrier) Reset() {
 	*x = Carrier{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[39]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2765,7 @@ func (x *Carrier) String() string {
 func (*Carrier) ProtoMessage() {}
 
 func (x *Carrier) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[39]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2778,7 @@ func (x *Carrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carrier.ProtoReflect.Descriptor instead.
 func (*Carrier) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{39}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Carrier) GetId() string {
@@ -2643,7 +2848,7 @@ type ListCarriersResponse struct {
 
 func (x *ListCarriersResponse) Reset() {
 	*x = ListCarriersResponse{}
-	mi := &file_rootfence_v1_authority_proto_msgTypes[40]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2860,7 @@ func (x *ListCarriersResponse) String() string {
 func (*ListCarriersResponse) ProtoMessage() {}
 
 func (x *ListCarriersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_authority_proto_msgTypes[40]
+	mi := &file_rootfence_v1_authority_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2873,7 @@ func (x *ListCarriersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCarriersResponse.ProtoReflect.Descriptor instead.
 func (*ListCarriersResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{40}
+	return file_rootfence_v1_authority_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListCarriersResponse) GetCarriers() []*Carrier {
@@ -2820,12 +3025,30 @@ const file_rootfence_v1_authority_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\rR\brevision\"J\n" +
 	"\x19StreamCertificatesRequest\x12-\n" +
-	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\"w\n" +
+	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\"\xab\x01\n" +
 	"\x13StreamedCertificate\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\rR\brevision\x12\x1a\n" +
-	"\benvelope\x18\x04 \x01(\fR\benvelope\"\xb4\x01\n" +
+	"\benvelope\x18\x04 \x01(\fR\benvelope\x122\n" +
+	"\x06timing\x18\x05 \x01(\v2\x1a.rootfence.v1.RevokeTimingR\x06timing\"}\n" +
+	"\fRevokeTiming\x12.\n" +
+	"\x05steps\x18\x01 \x03(\v2\x18.rootfence.v1.RevokeStepR\x05steps\x12=\n" +
+	"\n" +
+	"partitions\x18\x02 \x03(\v2\x1d.rootfence.v1.PartitionTimingR\n" +
+	"partitions\"N\n" +
+	"\n" +
+	"RevokeStep\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\tR\x04step\x12\x16\n" +
+	"\x06micros\x18\x02 \x01(\rR\x06micros\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\tR\x05group\"\xa6\x01\n" +
+	"\x0fPartitionTiming\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12!\n" +
+	"\ffence_micros\x18\x03 \x01(\rR\vfenceMicros\x12%\n" +
+	"\x0epermits_micros\x18\x04 \x01(\rR\rpermitsMicros\x12\x1f\n" +
+	"\vleaf_micros\x18\x05 \x01(\rR\n" +
+	"leafMicros\"\xb4\x01\n" +
 	"\x10SignIndexRequest\x12-\n" +
 	"\x05roots\x18\x01 \x03(\v2\x17.rootfence.v1.RootEpochR\x05roots\x12\x1a\n" +
 	"\bincident\x18\x02 \x01(\tR\bincident\x12\x1f\n" +
@@ -2962,7 +3185,7 @@ func file_rootfence_v1_authority_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_authority_proto_rawDescData
 }
 
-var file_rootfence_v1_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_rootfence_v1_authority_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*CreateRootRequest)(nil),             // 0: rootfence.v1.CreateRootRequest
 	(*ReauthorizeRequest)(nil),            // 1: rootfence.v1.ReauthorizeRequest
@@ -2996,181 +3219,187 @@ var file_rootfence_v1_authority_proto_goTypes = []any{
 	(*GetCertificateRevisionRequest)(nil), // 29: rootfence.v1.GetCertificateRevisionRequest
 	(*StreamCertificatesRequest)(nil),     // 30: rootfence.v1.StreamCertificatesRequest
 	(*StreamedCertificate)(nil),           // 31: rootfence.v1.StreamedCertificate
-	(*SignIndexRequest)(nil),              // 32: rootfence.v1.SignIndexRequest
-	(*SignIndexResponse)(nil),             // 33: rootfence.v1.SignIndexResponse
-	(*ListAcceptancesRequest)(nil),        // 34: rootfence.v1.ListAcceptancesRequest
-	(*ListAcceptancesResponse)(nil),       // 35: rootfence.v1.ListAcceptancesResponse
-	(*Root)(nil),                          // 36: rootfence.v1.Root
-	(*ListRootsRequest)(nil),              // 37: rootfence.v1.ListRootsRequest
-	(*ListRootsResponse)(nil),             // 38: rootfence.v1.ListRootsResponse
-	(*Carrier)(nil),                       // 39: rootfence.v1.Carrier
-	(*ListCarriersResponse)(nil),          // 40: rootfence.v1.ListCarriersResponse
-	nil,                                   // 41: rootfence.v1.CreateRootRequest.LabelsEntry
-	nil,                                   // 42: rootfence.v1.SpawnAnswers.LeadersEntry
-	nil,                                   // 43: rootfence.v1.RevokeRequest.LabelsEntry
-	nil,                                   // 44: rootfence.v1.Root.LabelsEntry
-	nil,                                   // 45: rootfence.v1.ListRootsRequest.LabelsEntry
-	(*commonv1.CarrierStanding)(nil),      // 46: rootfence.v1.CarrierStanding
-	(*commonv1.Error)(nil),                // 47: rootfence.v1.Error
-	(*commonv1.RootEpoch)(nil),            // 48: rootfence.v1.RootEpoch
-	(*commonv1.Revocation)(nil),           // 49: rootfence.v1.Revocation
-	(*commonv1.Receipt)(nil),              // 50: rootfence.v1.Receipt
-	(*RenewRequest)(nil),                  // 51: rootfence.v1.RenewRequest
-	(*FinishRequest)(nil),                 // 52: rootfence.v1.FinishRequest
-	(*FinishCarrierRequest)(nil),          // 53: rootfence.v1.FinishCarrierRequest
-	(*RevokeCarrierRequest)(nil),          // 54: rootfence.v1.RevokeCarrierRequest
-	(*UnblockRequest)(nil),                // 55: rootfence.v1.UnblockRequest
-	(*SuspendRequest)(nil),                // 56: rootfence.v1.SuspendRequest
-	(*ResumeRequest)(nil),                 // 57: rootfence.v1.ResumeRequest
-	(*SuspendServicesRequest)(nil),        // 58: rootfence.v1.SuspendServicesRequest
-	(*ResumeServicesRequest)(nil),         // 59: rootfence.v1.ResumeServicesRequest
-	(*ConfirmEndedRequest)(nil),           // 60: rootfence.v1.ConfirmEndedRequest
-	(*ListBlocksRequest)(nil),             // 61: rootfence.v1.ListBlocksRequest
-	(*ListServiceSuspensionsRequest)(nil), // 62: rootfence.v1.ListServiceSuspensionsRequest
-	(*commonv1.ListPermitsRequest)(nil),   // 63: rootfence.v1.ListPermitsRequest
-	(*GetActivityRequest)(nil),            // 64: rootfence.v1.GetActivityRequest
-	(*GetTopRequest)(nil),                 // 65: rootfence.v1.GetTopRequest
-	(*GetStopReportRequest)(nil),          // 66: rootfence.v1.GetStopReportRequest
-	(*ParseLabelsRequest)(nil),            // 67: rootfence.v1.ParseLabelsRequest
-	(*ListIncidentsRequest)(nil),          // 68: rootfence.v1.ListIncidentsRequest
-	(*GetIncidentRequest)(nil),            // 69: rootfence.v1.GetIncidentRequest
-	(*RenewResponse)(nil),                 // 70: rootfence.v1.RenewResponse
-	(*FinishCarrierResponse)(nil),         // 71: rootfence.v1.FinishCarrierResponse
-	(*UnblockResponse)(nil),               // 72: rootfence.v1.UnblockResponse
-	(*SuspendResponse)(nil),               // 73: rootfence.v1.SuspendResponse
-	(*ResumeResponse)(nil),                // 74: rootfence.v1.ResumeResponse
-	(*ServiceSuspensions)(nil),            // 75: rootfence.v1.ServiceSuspensions
-	(*ConfirmEndedResponse)(nil),          // 76: rootfence.v1.ConfirmEndedResponse
-	(*ListBlocksResponse)(nil),            // 77: rootfence.v1.ListBlocksResponse
-	(*commonv1.ListPermitsResponse)(nil),  // 78: rootfence.v1.ListPermitsResponse
-	(*Activity)(nil),                      // 79: rootfence.v1.Activity
-	(*Top)(nil),                           // 80: rootfence.v1.Top
-	(*StopReport)(nil),                    // 81: rootfence.v1.StopReport
-	(*ParseLabelsResponse)(nil),           // 82: rootfence.v1.ParseLabelsResponse
-	(*ListIncidentsResponse)(nil),         // 83: rootfence.v1.ListIncidentsResponse
-	(*GetIncidentResponse)(nil),           // 84: rootfence.v1.GetIncidentResponse
-	(*GetBundleResponse)(nil),             // 85: rootfence.v1.GetBundleResponse
+	(*RevokeTiming)(nil),                  // 32: rootfence.v1.RevokeTiming
+	(*RevokeStep)(nil),                    // 33: rootfence.v1.RevokeStep
+	(*PartitionTiming)(nil),               // 34: rootfence.v1.PartitionTiming
+	(*SignIndexRequest)(nil),              // 35: rootfence.v1.SignIndexRequest
+	(*SignIndexResponse)(nil),             // 36: rootfence.v1.SignIndexResponse
+	(*ListAcceptancesRequest)(nil),        // 37: rootfence.v1.ListAcceptancesRequest
+	(*ListAcceptancesResponse)(nil),       // 38: rootfence.v1.ListAcceptancesResponse
+	(*Root)(nil),                          // 39: rootfence.v1.Root
+	(*ListRootsRequest)(nil),              // 40: rootfence.v1.ListRootsRequest
+	(*ListRootsResponse)(nil),             // 41: rootfence.v1.ListRootsResponse
+	(*Carrier)(nil),                       // 42: rootfence.v1.Carrier
+	(*ListCarriersResponse)(nil),          // 43: rootfence.v1.ListCarriersResponse
+	nil,                                   // 44: rootfence.v1.CreateRootRequest.LabelsEntry
+	nil,                                   // 45: rootfence.v1.SpawnAnswers.LeadersEntry
+	nil,                                   // 46: rootfence.v1.RevokeRequest.LabelsEntry
+	nil,                                   // 47: rootfence.v1.Root.LabelsEntry
+	nil,                                   // 48: rootfence.v1.ListRootsRequest.LabelsEntry
+	(*commonv1.CarrierStanding)(nil),      // 49: rootfence.v1.CarrierStanding
+	(*commonv1.Error)(nil),                // 50: rootfence.v1.Error
+	(*commonv1.RootEpoch)(nil),            // 51: rootfence.v1.RootEpoch
+	(*commonv1.Revocation)(nil),           // 52: rootfence.v1.Revocation
+	(*commonv1.Receipt)(nil),              // 53: rootfence.v1.Receipt
+	(*RenewRequest)(nil),                  // 54: rootfence.v1.RenewRequest
+	(*FinishRequest)(nil),                 // 55: rootfence.v1.FinishRequest
+	(*FinishCarrierRequest)(nil),          // 56: rootfence.v1.FinishCarrierRequest
+	(*RevokeCarrierRequest)(nil),          // 57: rootfence.v1.RevokeCarrierRequest
+	(*UnblockRequest)(nil),                // 58: rootfence.v1.UnblockRequest
+	(*SuspendRequest)(nil),                // 59: rootfence.v1.SuspendRequest
+	(*ResumeRequest)(nil),                 // 60: rootfence.v1.ResumeRequest
+	(*SuspendServicesRequest)(nil),        // 61: rootfence.v1.SuspendServicesRequest
+	(*ResumeServicesRequest)(nil),         // 62: rootfence.v1.ResumeServicesRequest
+	(*ConfirmEndedRequest)(nil),           // 63: rootfence.v1.ConfirmEndedRequest
+	(*ListBlocksRequest)(nil),             // 64: rootfence.v1.ListBlocksRequest
+	(*ListServiceSuspensionsRequest)(nil), // 65: rootfence.v1.ListServiceSuspensionsRequest
+	(*commonv1.ListPermitsRequest)(nil),   // 66: rootfence.v1.ListPermitsRequest
+	(*GetActivityRequest)(nil),            // 67: rootfence.v1.GetActivityRequest
+	(*GetTopRequest)(nil),                 // 68: rootfence.v1.GetTopRequest
+	(*GetStopReportRequest)(nil),          // 69: rootfence.v1.GetStopReportRequest
+	(*ParseLabelsRequest)(nil),            // 70: rootfence.v1.ParseLabelsRequest
+	(*ListIncidentsRequest)(nil),          // 71: rootfence.v1.ListIncidentsRequest
+	(*GetIncidentRequest)(nil),            // 72: rootfence.v1.GetIncidentRequest
+	(*RenewResponse)(nil),                 // 73: rootfence.v1.RenewResponse
+	(*FinishCarrierResponse)(nil),         // 74: rootfence.v1.FinishCarrierResponse
+	(*UnblockResponse)(nil),               // 75: rootfence.v1.UnblockResponse
+	(*SuspendResponse)(nil),               // 76: rootfence.v1.SuspendResponse
+	(*ResumeResponse)(nil),                // 77: rootfence.v1.ResumeResponse
+	(*ServiceSuspensions)(nil),            // 78: rootfence.v1.ServiceSuspensions
+	(*ConfirmEndedResponse)(nil),          // 79: rootfence.v1.ConfirmEndedResponse
+	(*ListBlocksResponse)(nil),            // 80: rootfence.v1.ListBlocksResponse
+	(*commonv1.ListPermitsResponse)(nil),  // 81: rootfence.v1.ListPermitsResponse
+	(*Activity)(nil),                      // 82: rootfence.v1.Activity
+	(*Top)(nil),                           // 83: rootfence.v1.Top
+	(*StopReport)(nil),                    // 84: rootfence.v1.StopReport
+	(*ParseLabelsResponse)(nil),           // 85: rootfence.v1.ParseLabelsResponse
+	(*ListIncidentsResponse)(nil),         // 86: rootfence.v1.ListIncidentsResponse
+	(*GetIncidentResponse)(nil),           // 87: rootfence.v1.GetIncidentResponse
+	(*GetBundleResponse)(nil),             // 88: rootfence.v1.GetBundleResponse
 }
 var file_rootfence_v1_authority_proto_depIdxs = []int32{
-	41, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
-	46, // 1: rootfence.v1.CheckCarrierResponse.standing:type_name -> rootfence.v1.CarrierStanding
+	44, // 0: rootfence.v1.CreateRootRequest.labels:type_name -> rootfence.v1.CreateRootRequest.LabelsEntry
+	49, // 1: rootfence.v1.CheckCarrierResponse.standing:type_name -> rootfence.v1.CarrierStanding
 	3,  // 2: rootfence.v1.SpawnRequest.carriers:type_name -> rootfence.v1.CarrierSpec
 	7,  // 3: rootfence.v1.SpawnResponse.carriers:type_name -> rootfence.v1.SpawnedCarrier
 	6,  // 4: rootfence.v1.SpawnCall.request:type_name -> rootfence.v1.SpawnRequest
 	9,  // 5: rootfence.v1.SpawnBatch.calls:type_name -> rootfence.v1.SpawnCall
 	7,  // 6: rootfence.v1.SpawnAnswer.carriers:type_name -> rootfence.v1.SpawnedCarrier
-	47, // 7: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
+	50, // 7: rootfence.v1.SpawnAnswer.error:type_name -> rootfence.v1.Error
 	11, // 8: rootfence.v1.SpawnAnswers.answers:type_name -> rootfence.v1.SpawnAnswer
-	42, // 9: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
+	45, // 9: rootfence.v1.SpawnAnswers.leaders:type_name -> rootfence.v1.SpawnAnswers.LeadersEntry
 	13, // 10: rootfence.v1.RebindBatchRequest.rebinds:type_name -> rootfence.v1.RebindRequest
 	17, // 11: rootfence.v1.RebindBatchResponse.answers:type_name -> rootfence.v1.RebindAnswer
-	47, // 12: rootfence.v1.RebindAnswer.error:type_name -> rootfence.v1.Error
-	48, // 13: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
-	43, // 14: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
-	49, // 15: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
-	49, // 16: rootfence.v1.RevokeEvent.revocations:type_name -> rootfence.v1.Revocation
+	50, // 12: rootfence.v1.RebindAnswer.error:type_name -> rootfence.v1.Error
+	51, // 13: rootfence.v1.RevokeRequest.roots:type_name -> rootfence.v1.RootEpoch
+	46, // 14: rootfence.v1.RevokeRequest.labels:type_name -> rootfence.v1.RevokeRequest.LabelsEntry
+	52, // 15: rootfence.v1.RevokeResponse.revocations:type_name -> rootfence.v1.Revocation
+	52, // 16: rootfence.v1.RevokeEvent.revocations:type_name -> rootfence.v1.Revocation
 	31, // 17: rootfence.v1.RevokeEvent.certificate:type_name -> rootfence.v1.StreamedCertificate
-	50, // 18: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
-	48, // 19: rootfence.v1.StreamCertificatesRequest.roots:type_name -> rootfence.v1.RootEpoch
-	48, // 20: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
-	50, // 21: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
-	44, // 22: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
-	49, // 23: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
-	45, // 24: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
-	48, // 25: rootfence.v1.ListRootsRequest.before:type_name -> rootfence.v1.RootEpoch
-	36, // 26: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
-	39, // 27: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
-	0,  // 28: rootfence.v1.Authority.CreateRoot:input_type -> rootfence.v1.CreateRootRequest
-	1,  // 29: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
-	51, // 30: rootfence.v1.Authority.Renew:input_type -> rootfence.v1.RenewRequest
-	52, // 31: rootfence.v1.Authority.Finish:input_type -> rootfence.v1.FinishRequest
-	53, // 32: rootfence.v1.Authority.FinishCarrier:input_type -> rootfence.v1.FinishCarrierRequest
-	4,  // 33: rootfence.v1.Authority.CheckCarrier:input_type -> rootfence.v1.CheckCarrierRequest
-	6,  // 34: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
-	10, // 35: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
-	13, // 36: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
-	15, // 37: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
-	18, // 38: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
-	18, // 39: rootfence.v1.Authority.RevokeAndCertify:input_type -> rootfence.v1.RevokeRequest
-	54, // 40: rootfence.v1.Authority.RevokeCarrier:input_type -> rootfence.v1.RevokeCarrierRequest
-	55, // 41: rootfence.v1.Authority.Unblock:input_type -> rootfence.v1.UnblockRequest
-	56, // 42: rootfence.v1.Authority.Suspend:input_type -> rootfence.v1.SuspendRequest
-	57, // 43: rootfence.v1.Authority.Resume:input_type -> rootfence.v1.ResumeRequest
-	58, // 44: rootfence.v1.Authority.SuspendServices:input_type -> rootfence.v1.SuspendServicesRequest
-	59, // 45: rootfence.v1.Authority.ResumeServices:input_type -> rootfence.v1.ResumeServicesRequest
-	25, // 46: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
-	60, // 47: rootfence.v1.Authority.ConfirmEnded:input_type -> rootfence.v1.ConfirmEndedRequest
-	21, // 48: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
-	23, // 49: rootfence.v1.Authority.AttestExit:input_type -> rootfence.v1.AttestExitRequest
-	22, // 50: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
-	48, // 51: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
-	48, // 52: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
-	29, // 53: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
-	48, // 54: rootfence.v1.Authority.DescribeCertificate:input_type -> rootfence.v1.RootEpoch
-	30, // 55: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
-	32, // 56: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
-	34, // 57: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
-	48, // 58: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
-	37, // 59: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
-	61, // 60: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
-	62, // 61: rootfence.v1.Authority.ListServiceSuspensions:input_type -> rootfence.v1.ListServiceSuspensionsRequest
-	48, // 62: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
-	63, // 63: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	64, // 64: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
-	65, // 65: rootfence.v1.Authority.GetTop:input_type -> rootfence.v1.GetTopRequest
-	66, // 66: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
-	67, // 67: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
-	68, // 68: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
-	69, // 69: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
-	32, // 70: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
-	2,  // 71: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
-	2,  // 72: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
-	70, // 73: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
-	19, // 74: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
-	71, // 75: rootfence.v1.Authority.FinishCarrier:output_type -> rootfence.v1.FinishCarrierResponse
-	5,  // 76: rootfence.v1.Authority.CheckCarrier:output_type -> rootfence.v1.CheckCarrierResponse
-	8,  // 77: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
-	12, // 78: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
-	14, // 79: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
-	16, // 80: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
-	19, // 81: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
-	20, // 82: rootfence.v1.Authority.RevokeAndCertify:output_type -> rootfence.v1.RevokeEvent
-	19, // 83: rootfence.v1.Authority.RevokeCarrier:output_type -> rootfence.v1.RevokeResponse
-	72, // 84: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
-	73, // 85: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
-	74, // 86: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
-	75, // 87: rootfence.v1.Authority.SuspendServices:output_type -> rootfence.v1.ServiceSuspensions
-	75, // 88: rootfence.v1.Authority.ResumeServices:output_type -> rootfence.v1.ServiceSuspensions
-	26, // 89: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
-	76, // 90: rootfence.v1.Authority.ConfirmEnded:output_type -> rootfence.v1.ConfirmEndedResponse
-	50, // 91: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
-	24, // 92: rootfence.v1.Authority.AttestExit:output_type -> rootfence.v1.AttestExitResponse
-	50, // 93: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
-	49, // 94: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
-	27, // 95: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
-	27, // 96: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
-	28, // 97: rootfence.v1.Authority.DescribeCertificate:output_type -> rootfence.v1.DescribeCertificateResponse
-	31, // 98: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
-	33, // 99: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
-	35, // 100: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
-	36, // 101: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
-	38, // 102: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
-	77, // 103: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
-	75, // 104: rootfence.v1.Authority.ListServiceSuspensions:output_type -> rootfence.v1.ServiceSuspensions
-	40, // 105: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
-	78, // 106: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	79, // 107: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
-	80, // 108: rootfence.v1.Authority.GetTop:output_type -> rootfence.v1.Top
-	81, // 109: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
-	82, // 110: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
-	83, // 111: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
-	84, // 112: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
-	85, // 113: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
-	71, // [71:114] is the sub-list for method output_type
-	28, // [28:71] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	53, // 18: rootfence.v1.AbandonPermitsResponse.receipts:type_name -> rootfence.v1.Receipt
+	51, // 19: rootfence.v1.StreamCertificatesRequest.roots:type_name -> rootfence.v1.RootEpoch
+	32, // 20: rootfence.v1.StreamedCertificate.timing:type_name -> rootfence.v1.RevokeTiming
+	33, // 21: rootfence.v1.RevokeTiming.steps:type_name -> rootfence.v1.RevokeStep
+	34, // 22: rootfence.v1.RevokeTiming.partitions:type_name -> rootfence.v1.PartitionTiming
+	51, // 23: rootfence.v1.SignIndexRequest.roots:type_name -> rootfence.v1.RootEpoch
+	53, // 24: rootfence.v1.ListAcceptancesResponse.acceptances:type_name -> rootfence.v1.Receipt
+	47, // 25: rootfence.v1.Root.labels:type_name -> rootfence.v1.Root.LabelsEntry
+	52, // 26: rootfence.v1.Root.revocation:type_name -> rootfence.v1.Revocation
+	48, // 27: rootfence.v1.ListRootsRequest.labels:type_name -> rootfence.v1.ListRootsRequest.LabelsEntry
+	51, // 28: rootfence.v1.ListRootsRequest.before:type_name -> rootfence.v1.RootEpoch
+	39, // 29: rootfence.v1.ListRootsResponse.roots:type_name -> rootfence.v1.Root
+	42, // 30: rootfence.v1.ListCarriersResponse.carriers:type_name -> rootfence.v1.Carrier
+	0,  // 31: rootfence.v1.Authority.CreateRoot:input_type -> rootfence.v1.CreateRootRequest
+	1,  // 32: rootfence.v1.Authority.Reauthorize:input_type -> rootfence.v1.ReauthorizeRequest
+	54, // 33: rootfence.v1.Authority.Renew:input_type -> rootfence.v1.RenewRequest
+	55, // 34: rootfence.v1.Authority.Finish:input_type -> rootfence.v1.FinishRequest
+	56, // 35: rootfence.v1.Authority.FinishCarrier:input_type -> rootfence.v1.FinishCarrierRequest
+	4,  // 36: rootfence.v1.Authority.CheckCarrier:input_type -> rootfence.v1.CheckCarrierRequest
+	6,  // 37: rootfence.v1.Authority.Spawn:input_type -> rootfence.v1.SpawnRequest
+	10, // 38: rootfence.v1.Authority.SpawnStream:input_type -> rootfence.v1.SpawnBatch
+	13, // 39: rootfence.v1.Authority.Rebind:input_type -> rootfence.v1.RebindRequest
+	15, // 40: rootfence.v1.Authority.RebindBatch:input_type -> rootfence.v1.RebindBatchRequest
+	18, // 41: rootfence.v1.Authority.Revoke:input_type -> rootfence.v1.RevokeRequest
+	18, // 42: rootfence.v1.Authority.RevokeAndCertify:input_type -> rootfence.v1.RevokeRequest
+	57, // 43: rootfence.v1.Authority.RevokeCarrier:input_type -> rootfence.v1.RevokeCarrierRequest
+	58, // 44: rootfence.v1.Authority.Unblock:input_type -> rootfence.v1.UnblockRequest
+	59, // 45: rootfence.v1.Authority.Suspend:input_type -> rootfence.v1.SuspendRequest
+	60, // 46: rootfence.v1.Authority.Resume:input_type -> rootfence.v1.ResumeRequest
+	61, // 47: rootfence.v1.Authority.SuspendServices:input_type -> rootfence.v1.SuspendServicesRequest
+	62, // 48: rootfence.v1.Authority.ResumeServices:input_type -> rootfence.v1.ResumeServicesRequest
+	25, // 49: rootfence.v1.Authority.AbandonPermits:input_type -> rootfence.v1.AbandonPermitsRequest
+	63, // 50: rootfence.v1.Authority.ConfirmEnded:input_type -> rootfence.v1.ConfirmEndedRequest
+	21, // 51: rootfence.v1.Authority.SettlePermit:input_type -> rootfence.v1.SettlePermitRequest
+	23, // 52: rootfence.v1.Authority.AttestExit:input_type -> rootfence.v1.AttestExitRequest
+	22, // 53: rootfence.v1.Authority.AmendOutcome:input_type -> rootfence.v1.AmendOutcomeRequest
+	51, // 54: rootfence.v1.Authority.GetRevocation:input_type -> rootfence.v1.RootEpoch
+	51, // 55: rootfence.v1.Authority.GetCertificate:input_type -> rootfence.v1.RootEpoch
+	29, // 56: rootfence.v1.Authority.GetCertificateRevision:input_type -> rootfence.v1.GetCertificateRevisionRequest
+	51, // 57: rootfence.v1.Authority.DescribeCertificate:input_type -> rootfence.v1.RootEpoch
+	30, // 58: rootfence.v1.Authority.StreamCertificates:input_type -> rootfence.v1.StreamCertificatesRequest
+	35, // 59: rootfence.v1.Authority.SignIndex:input_type -> rootfence.v1.SignIndexRequest
+	37, // 60: rootfence.v1.Authority.ListAcceptances:input_type -> rootfence.v1.ListAcceptancesRequest
+	51, // 61: rootfence.v1.Authority.GetRoot:input_type -> rootfence.v1.RootEpoch
+	40, // 62: rootfence.v1.Authority.ListRoots:input_type -> rootfence.v1.ListRootsRequest
+	64, // 63: rootfence.v1.Authority.ListBlocks:input_type -> rootfence.v1.ListBlocksRequest
+	65, // 64: rootfence.v1.Authority.ListServiceSuspensions:input_type -> rootfence.v1.ListServiceSuspensionsRequest
+	51, // 65: rootfence.v1.Authority.ListCarriers:input_type -> rootfence.v1.RootEpoch
+	66, // 66: rootfence.v1.Authority.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	67, // 67: rootfence.v1.Authority.GetActivity:input_type -> rootfence.v1.GetActivityRequest
+	68, // 68: rootfence.v1.Authority.GetTop:input_type -> rootfence.v1.GetTopRequest
+	69, // 69: rootfence.v1.Authority.GetStopReport:input_type -> rootfence.v1.GetStopReportRequest
+	70, // 70: rootfence.v1.Authority.ParseLabels:input_type -> rootfence.v1.ParseLabelsRequest
+	71, // 71: rootfence.v1.Authority.ListIncidents:input_type -> rootfence.v1.ListIncidentsRequest
+	72, // 72: rootfence.v1.Authority.GetIncident:input_type -> rootfence.v1.GetIncidentRequest
+	35, // 73: rootfence.v1.Authority.GetBundle:input_type -> rootfence.v1.SignIndexRequest
+	2,  // 74: rootfence.v1.Authority.CreateRoot:output_type -> rootfence.v1.RootGrant
+	2,  // 75: rootfence.v1.Authority.Reauthorize:output_type -> rootfence.v1.RootGrant
+	73, // 76: rootfence.v1.Authority.Renew:output_type -> rootfence.v1.RenewResponse
+	19, // 77: rootfence.v1.Authority.Finish:output_type -> rootfence.v1.RevokeResponse
+	74, // 78: rootfence.v1.Authority.FinishCarrier:output_type -> rootfence.v1.FinishCarrierResponse
+	5,  // 79: rootfence.v1.Authority.CheckCarrier:output_type -> rootfence.v1.CheckCarrierResponse
+	8,  // 80: rootfence.v1.Authority.Spawn:output_type -> rootfence.v1.SpawnResponse
+	12, // 81: rootfence.v1.Authority.SpawnStream:output_type -> rootfence.v1.SpawnAnswers
+	14, // 82: rootfence.v1.Authority.Rebind:output_type -> rootfence.v1.RebindResponse
+	16, // 83: rootfence.v1.Authority.RebindBatch:output_type -> rootfence.v1.RebindBatchResponse
+	19, // 84: rootfence.v1.Authority.Revoke:output_type -> rootfence.v1.RevokeResponse
+	20, // 85: rootfence.v1.Authority.RevokeAndCertify:output_type -> rootfence.v1.RevokeEvent
+	19, // 86: rootfence.v1.Authority.RevokeCarrier:output_type -> rootfence.v1.RevokeResponse
+	75, // 87: rootfence.v1.Authority.Unblock:output_type -> rootfence.v1.UnblockResponse
+	76, // 88: rootfence.v1.Authority.Suspend:output_type -> rootfence.v1.SuspendResponse
+	77, // 89: rootfence.v1.Authority.Resume:output_type -> rootfence.v1.ResumeResponse
+	78, // 90: rootfence.v1.Authority.SuspendServices:output_type -> rootfence.v1.ServiceSuspensions
+	78, // 91: rootfence.v1.Authority.ResumeServices:output_type -> rootfence.v1.ServiceSuspensions
+	26, // 92: rootfence.v1.Authority.AbandonPermits:output_type -> rootfence.v1.AbandonPermitsResponse
+	79, // 93: rootfence.v1.Authority.ConfirmEnded:output_type -> rootfence.v1.ConfirmEndedResponse
+	53, // 94: rootfence.v1.Authority.SettlePermit:output_type -> rootfence.v1.Receipt
+	24, // 95: rootfence.v1.Authority.AttestExit:output_type -> rootfence.v1.AttestExitResponse
+	53, // 96: rootfence.v1.Authority.AmendOutcome:output_type -> rootfence.v1.Receipt
+	52, // 97: rootfence.v1.Authority.GetRevocation:output_type -> rootfence.v1.Revocation
+	27, // 98: rootfence.v1.Authority.GetCertificate:output_type -> rootfence.v1.GetCertificateResponse
+	27, // 99: rootfence.v1.Authority.GetCertificateRevision:output_type -> rootfence.v1.GetCertificateResponse
+	28, // 100: rootfence.v1.Authority.DescribeCertificate:output_type -> rootfence.v1.DescribeCertificateResponse
+	31, // 101: rootfence.v1.Authority.StreamCertificates:output_type -> rootfence.v1.StreamedCertificate
+	36, // 102: rootfence.v1.Authority.SignIndex:output_type -> rootfence.v1.SignIndexResponse
+	38, // 103: rootfence.v1.Authority.ListAcceptances:output_type -> rootfence.v1.ListAcceptancesResponse
+	39, // 104: rootfence.v1.Authority.GetRoot:output_type -> rootfence.v1.Root
+	41, // 105: rootfence.v1.Authority.ListRoots:output_type -> rootfence.v1.ListRootsResponse
+	80, // 106: rootfence.v1.Authority.ListBlocks:output_type -> rootfence.v1.ListBlocksResponse
+	78, // 107: rootfence.v1.Authority.ListServiceSuspensions:output_type -> rootfence.v1.ServiceSuspensions
+	43, // 108: rootfence.v1.Authority.ListCarriers:output_type -> rootfence.v1.ListCarriersResponse
+	81, // 109: rootfence.v1.Authority.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	82, // 110: rootfence.v1.Authority.GetActivity:output_type -> rootfence.v1.Activity
+	83, // 111: rootfence.v1.Authority.GetTop:output_type -> rootfence.v1.Top
+	84, // 112: rootfence.v1.Authority.GetStopReport:output_type -> rootfence.v1.StopReport
+	85, // 113: rootfence.v1.Authority.ParseLabels:output_type -> rootfence.v1.ParseLabelsResponse
+	86, // 114: rootfence.v1.Authority.ListIncidents:output_type -> rootfence.v1.ListIncidentsResponse
+	87, // 115: rootfence.v1.Authority.GetIncident:output_type -> rootfence.v1.GetIncidentResponse
+	88, // 116: rootfence.v1.Authority.GetBundle:output_type -> rootfence.v1.GetBundleResponse
+	74, // [74:117] is the sub-list for method output_type
+	31, // [31:74] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_authority_proto_init() }
@@ -3189,7 +3418,7 @@ func file_rootfence_v1_authority_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_authority_proto_rawDesc), len(file_rootfence_v1_authority_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   46,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -18,12 +18,14 @@ func newRevocationCommand() *cobra.Command {
 It changes nothing.
 
 Exit status: 0 if all are acknowledged; 3 if any is live, pending or forced, or a call of a named
-token may still land; 1 otherwise, as for a named token that goes on under another root.`,
+token may still land; 1 otherwise, as for a named token that goes on under another root.
+With --timing it is 0 unless the cluster could not be asked.`,
 		Example: `  rootfence revocation run-42
   rootfence revocation --from incident --json`,
 	}
 	cluster, output := addClusterFlags(command), addOutputFlags(command)
 	selection := addSelectionFlags(command, cluster)
+	timed := command.Flags().Bool("timing", false, "show only how long each step of the finished revokes took")
 	command.RunE = func(command *cobra.Command, ids []string) error {
 		named, err := selection.read(command, cluster, ids)
 		if err != nil {
@@ -32,6 +34,9 @@ token may still land; 1 otherwise, as for a named token that goes on under anoth
 		c, set, err := findSelection(command, cluster, named)
 		if err != nil {
 			return err
+		}
+		if *timed {
+			return printTimings(command, output, c, set)
 		}
 		incident.AskSuspended(command.Context(), c, set)
 		report := cluster.report(command.Context(), set)

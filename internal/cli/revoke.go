@@ -131,8 +131,10 @@ func (r *revokeCommand) run(command *cobra.Command, ids []string) error {
 	progress := newProgress(command.ErrOrStderr())
 	unblocked := r.blockAndExtend(command, c, plan)
 	endSending := plan.SendToSilent(command.Context(), c)
+	began := time.Now()
 	failure := r.drive(command.Context(), c, plan, progress)
 	endSending()
+	explainWait(command, c, plan.Epochs, time.Since(began))
 	report := r.cluster.report(command.Context(), plan.Epochs)
 	if failure == nil && report.Live+report.Pending+len(plan.Unreached()) == 0 {
 		failure = plan.Finish(r.folder.Dir != "")

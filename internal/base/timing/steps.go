@@ -59,7 +59,10 @@ type Step struct {
 }
 
 // Families has every histogram. docs/monitoring.md says what each step covers.
-var Families = []Family{
+var Families = append(revokeFamilies(), CallFamilies...)
+
+// CallFamilies has those that are not about revokes.
+var CallFamilies = []Family{
 	{"rootfence_call_step_seconds", "The time that calls have spent in each step.", []Step{
 		{"socket", Socket.Read}, {"batch", Batch.Read},
 		{"spawn_answer", SpawnAnswer.Read}, {"commit_answer", CommitAnswer.Read},

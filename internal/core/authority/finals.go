@@ -61,6 +61,9 @@ func (r *reporter) sendFinals(roots []ident.Root, reply replica.Answer[*pb.RootD
 		carriers += int(r.root(root).Carriers)
 	}
 	out, left := &pb.RootDetails{Details: make([]*pb.RootDetail, len(roots))}, len(roots)
+	for _, root := range roots {
+		out.Timings = append(out.Timings, r.timingOf(root))
+	}
 	if left == 0 {
 		reply(out, nil)
 	}

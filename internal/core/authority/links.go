@@ -336,6 +336,7 @@ func (r *links) call(
 		// partition may have had more from this shard's successor.
 		l.applied = max(l.applied, min(delivered.GetApplied(), l.feed.length()))
 		l.sent = max(l.sent, l.applied)
+		r.revoker.timeLeaves(delivered)
 		r.revoker.gather(delivered.GetLeaves())
 		r.rebinder.notifyRebinds(l)
 		done(delivered)

@@ -31,6 +31,7 @@ func (p *progress) hasRoom() bool { return p.window.hasRoom(p.size) }
 
 // finish adds evidence that is expected to become final.
 func (p *progress) finish(v *revoke, next revokeState) {
+	p.revoker.timeEvidence(v)
 	packed := v.pack()
 	if len(packed) == 0 || len(packed) > progressBytes {
 		p.addAll(v)

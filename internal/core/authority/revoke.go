@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/base/timing"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -57,7 +58,8 @@ type revoker struct {
 	woken    []*waiter
 	releases perShard[releaseQueue]
 	// ended is told of each root that turns final.
-	ended func(ident.Root)
+	ended    func(ident.Root)
+	finished timing.Recent[ident.Root, stopwatch]
 	// trimAt is when the feeds are next cut down to what is undelivered.
 	trimAt replica.Instant
 }
@@ -81,6 +83,8 @@ type revoke struct {
 	shared     []sharedCarrier
 	holders    liveHolders
 
+	// stopwatch is nil unless the revoke is timed.
+	stopwatch *stopwatch
 	// inChanged says that it is in revoker.changed.
 	inChanged bool
 }
@@ -265,6 +269,7 @@ func (r *revoker) end(v *revoke) {
 			r.touch(waiting)
 		}
 	}
+	r.endStopwatch(v)
 	r.become(v, final)
 	r.ended(v.root)
 	v.evidence = evidence{&pb.Evidence{}}

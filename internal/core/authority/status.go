@@ -60,11 +60,13 @@ type reportTables struct {
 }
 
 func (r *reporter) cutAndReport(c *pb.Cut, reply replica.Answer[*pb.Revocations]) {
+	asked := r.leader.Arrived()
 	r.takeCut(c, func(res result) {
 		if res.refusal != nil {
 			reply(nil, res.refusal)
 			return
 		}
+		r.startStopwatches(res.cut, asked)
 		roots := asRoots(c.Roots)
 		r.hurry(roots...)
 		r.report(roots, c.WaitMs, c.UntilFirst, reply)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/share"
+	"github.com/rootfence/rootfence/internal/base/timing"
 	"github.com/rootfence/rootfence/internal/core/ledger"
 	"github.com/rootfence/rootfence/internal/core/schedule"
 	"github.com/rootfence/rootfence/internal/replica"
@@ -45,6 +46,7 @@ type role struct {
 	leavesUnderWay map[ident.Root]int
 	// unconfirmed has the fences that this leader may yet confirm, and until when their leaves say so.
 	unconfirmed map[ident.Root]replica.Instant
+	fenceTimes  timing.Recent[ident.Root, fenceTimes]
 	rowReads    rowReads
 	// drained has the fenced roots whose last permit has closed since the last step.
 	drained []ident.Root

@@ -56,6 +56,7 @@ func (r *role) reportDrained() {
 			}
 			return taken
 		})
+		r.timeLeaves(roots, true)
 		r.makeLeaves(roots, replica.Urgent, func(leaves []*pb.PartitionLeaf) {
 			r.drained = append(r.drained, roots[len(leaves):]...)
 			for i, leaf := range leaves {
@@ -70,5 +71,6 @@ func (r *role) reportDrained() {
 func (r *role) report(leaves []*pb.PartitionLeaf) {
 	shard := r.leader.Map().Shard(ident.Root(leaves[0].Root).Slot())
 	options := replica.CallOptions{Timeout: reportTimeout, Urgent: true}
-	replica.Call(r.leader, shard.ID, &pb.Delivered{Leaves: leaves}, options, func(*pb.Empty, error) {})
+	delivered := &pb.Delivered{Leaves: leaves, Timings: r.takeTimings(leaves)}
+	replica.Call(r.leader, shard.ID, delivered, options, func(*pb.Empty, error) {})
 }

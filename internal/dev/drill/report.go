@@ -48,8 +48,9 @@ type Report struct {
 	Groups   []measure.Group   `json:"groups"`
 	Refusals []measure.Refusal `json:"refusals"`
 	// Callers has the live effects' waits for each kind of caller, and Tiers the steps that the servers have timed.
-	Callers []measure.Spread `json:"callers"`
-	Tiers   []measure.Tier   `json:"tiers"`
+	Callers     []measure.Spread     `json:"callers"`
+	Tiers       []measure.Tier       `json:"tiers"`
+	RevokeSteps *measure.RevokeSteps `json:"revoke_steps,omitempty"`
 	// Notes are about parts of the workload that were not carried out, and Caveats about the measures.
 	Notes   []string        `json:"notes"`
 	Caveats []string        `json:"caveats"`
@@ -114,7 +115,7 @@ func (r *Report) conclude(samples *measure.Samples) {
 	r.Violations, r.Faults, r.Notes, r.Missed = nonNil(r.Violations), nonNil(r.Faults), nonNil(r.Notes), []string{}
 	r.Caveats, r.Outages = nonNil(samples.Caveats()), nonNil(samples.Outages())
 	r.Groups, r.Refusals = nonNil(samples.Groups), nonNil(samples.Refusals())
-	r.Callers, r.Tiers = nonNil(samples.ByCaller()), nonNil(samples.Tiers())
+	r.Callers, r.Tiers, r.RevokeSteps = nonNil(samples.ByCaller()), nonNil(samples.Tiers()), samples.RevokeSteps()
 	for _, name := range slices.Sorted(maps.Keys(r.Limits)) {
 		// Written this way round, a measure that could not be taken misses its limit.
 		if met := float64(r.Measures[name]) <= r.Limits[name]; !met {

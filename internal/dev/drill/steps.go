@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 
 	dto "github.com/prometheus/client_model/go"
@@ -48,7 +50,7 @@ func (s scrape) processSince(before scrape, node client.ClusterNode, seconds flo
 	for mode, earlier := range before.by(modes, "mode") {
 		p.Modes[mode] -= earlier
 	}
-	for _, family := range timing.Families {
+	for _, family := range timing.CallFamilies {
 		for _, step := range family.Steps {
 			counts := s.counts(family.Metric, step.Name).Since(before.counts(family.Metric, step.Name))
 			if counts.Count() > 0 {
@@ -108,4 +110,32 @@ func short(v measure.Value) string {
 		return fmt.Sprintf("%.0f", float64(v))
 	}
 	return fmt.Sprintf("%.2f", float64(v))
+}
+
+// writeRevokeSteps says where the revokes' time went.
+func (s *summary) writeRevokeSteps() {
+	const steps, finishes, shownNodes = "%-30s %8v %8v %8v %8v  %v", "%-30s %8v %8v %8v", 4
+	t := s.RevokeSteps
+	if t == nil {
+		return
+	}
+	s.line("revokes, ms", steps, fmt.Sprint(t.Revokes, " were timed"), "median", "p90", "p99", "the last",
+		"mean in the slowest 1%")
+	for _, r := range t.Steps {
+		s.line("", steps, r.Name, short(r.P50), short(r.P90), short(r.P99), short(r.Last), fmt.Sprintf("%8s", short(r.Tail)))
+	}
+	if len(t.Finishes) == 0 {
+		return
+	}
+	s.line("finished, ms", finishes, "", "half", "90%", "the last")
+	for _, r := range t.Finishes {
+		s.line("", finishes, r.Name, short(r.Half), short(r.Most), short(r.Last))
+	}
+	nodes := slices.SortedFunc(maps.Keys(t.Tail), func(a, b string) int {
+		return cmp.Or(cmp.Compare(t.Tail[b], t.Tail[a]), cmp.Compare(a, b))
+	})
+	for i, node := range nodes {
+		nodes[i] = fmt.Sprintf("%s (%d)", node, t.Tail[node])
+	}
+	s.line("the tail", "the slowest 1%% last waited for %s", strings.Join(nodes[:min(len(nodes), shownNodes)], ", "))
 }

@@ -32,6 +32,7 @@ func (r *Report) WriteSummary(w io.Writer) error {
 	s := &summary{Report: r}
 	s.writeTraffic()
 	s.writeEvents()
+	s.writeRevokeSteps()
 	s.writeSteps()
 	s.writeGroups()
 	s.writeRefusals()

@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/pause"
 	"github.com/rootfence/rootfence/internal/base/stack"
+	"github.com/rootfence/rootfence/internal/base/timing"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/limits"
@@ -148,8 +149,8 @@ func (s *certificateStream) follow(shard *topology.Group, queue *rootQueue) erro
 			queue.add(asked)
 			asked = nil
 		}
-		for _, detail := range reply.Details {
-			renders.Go(func() error { return s.renderAndSend(ctx, detail) })
+		for i, detail := range reply.Details {
+			renders.Go(func() error { return s.renderAndSend(ctx, detail, timingAt(reply, i)) })
 		}
 	}
 	return renders.Wait()
@@ -162,13 +163,27 @@ func detailRoots(details []*pb.RootDetail) (roots []*apiv1.Root) {
 	return roots
 }
 
-func (s *certificateStream) renderAndSend(ctx context.Context, detail *pb.RootDetail) error {
+// timingAt returns nil for a revoke that was not timed.
+func timingAt(reply *pb.RootDetails, i int) *apiv1.RevokeTiming {
+	if i >= len(reply.Timings) || len(reply.Timings[i].GetSteps()) == 0 {
+		return nil
+	}
+	return reply.Timings[i]
+}
+
+func (s *certificateStream) renderAndSend(ctx context.Context, detail *pb.RootDetail, took *apiv1.RevokeTiming) error {
 	stack.Grow()
+	watch := timing.Start(1)
 	c, err := s.newestCertificate(ctx, detail)
 	if err != nil {
 		return err
 	}
+	if signing := timing.Micros(watch.Lap(&timing.OfRevokes[timing.Signing])); took != nil {
+		took.Steps = append(took.Steps,
+			&apiv1.RevokeStep{Step: timing.Signing.String(), Micros: signing, Group: detail.Shard})
+	}
 	return s.send(&apiv1.RevokeEvent{Certificate: &apiv1.StreamedCertificate{
 		Root: detail.Root.Root, Epoch: detail.Root.Epoch, Revision: c.Revision, Envelope: codec.BytesOf(c.Envelope),
+		Timing: took,
 	}})
 }

@@ -72,7 +72,7 @@ func (n *node) openWith(c *config.Node) replica.Open {
 		signers[name] = all[active]
 	}
 	return sink.Open(sink.Config{
-		Cluster: c.Map.Proto.ClusterId, Signers: signers, Atomic: n.atomicServices(),
+		Cluster: c.Map.Proto.ClusterId, Node: c.ID, Signers: signers, Atomic: n.atomicServices(),
 		LedgerMemory: n.shareOf(topology.KindSink, int64(n.config.LedgerMemoryMiB)<<20, ledgersPart),
 		CacheBytes:   n.shareOf(topology.KindSink, sink.DefaultCacheBytes, statesPart),
 		Archive:      n.keeper.GroupsOf(c),

@@ -321,7 +321,9 @@ type Delivered struct {
 	Leaves []*PartitionLeaf `protobuf:"bytes,2,rep,name=leaves,proto3" json:"leaves,omitempty"`
 	// The places in Deliver.items of the confirmed fences: those that this call applied, when their root had no open
 	// permit and no unknown or abandoned outcome. So a fence is confirmed to one call at most.
-	Confirmed     []uint32 `protobuf:"varint,3,rep,packed,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed []uint32 `protobuf:"varint,3,rep,packed,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// For some of the closed leaves, in their order. They are only shown, and never stored. Release 0.7.0 ignores them.
+	Timings       []*LeafTiming `protobuf:"bytes,900,rep,name=timings,proto3" json:"timings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +379,91 @@ func (x *Delivered) GetConfirmed() []uint32 {
 	return nil
 }
 
+func (x *Delivered) GetTimings() []*LeafTiming {
+	if x != nil {
+		return x.Timings
+	}
+	return nil
+}
+
+// The times are as in rootfence.v1.PartitionTiming.
+type LeafTiming struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In Delivered.leaves.
+	Place         uint32 `protobuf:"varint,1,opt,name=place,proto3" json:"place,omitempty"`
+	Node          uint64 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	FenceMicros   uint32 `protobuf:"varint,3,opt,name=fence_micros,json=fenceMicros,proto3" json:"fence_micros,omitempty"`
+	PermitsMicros uint32 `protobuf:"varint,4,opt,name=permits_micros,json=permitsMicros,proto3" json:"permits_micros,omitempty"`
+	LeafMicros    uint32 `protobuf:"varint,5,opt,name=leaf_micros,json=leafMicros,proto3" json:"leaf_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeafTiming) Reset() {
+	*x = LeafTiming{}
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeafTiming) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeafTiming) ProtoMessage() {}
+
+func (x *LeafTiming) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeafTiming.ProtoReflect.Descriptor instead.
+func (*LeafTiming) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LeafTiming) GetPlace() uint32 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+func (x *LeafTiming) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *LeafTiming) GetFenceMicros() uint32 {
+	if x != nil {
+		return x.FenceMicros
+	}
+	return 0
+}
+
+func (x *LeafTiming) GetPermitsMicros() uint32 {
+	if x != nil {
+		return x.PermitsMicros
+	}
+	return 0
+}
+
+func (x *LeafTiming) GetLeafMicros() uint32 {
+	if x != nil {
+		return x.LeafMicros
+	}
+	return 0
+}
+
 // Partition to shard. Reply: Renewed, after the shard has confirmed its leadership.
 type Renew struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -391,7 +478,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +490,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +503,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Renew) GetPartition() uint32 {
@@ -456,7 +543,7 @@ type Renewed struct {
 
 func (x *Renewed) Reset() {
 	*x = Renewed{}
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +555,7 @@ func (x *Renewed) String() string {
 func (*Renewed) ProtoMessage() {}
 
 func (x *Renewed) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[6]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +568,7 @@ func (x *Renewed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewed.ProtoReflect.Descriptor instead.
 func (*Renewed) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Renewed) GetLength() uint64 {
@@ -524,7 +611,7 @@ type Enroll struct {
 
 func (x *Enroll) Reset() {
 	*x = Enroll{}
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +623,7 @@ func (x *Enroll) String() string {
 func (*Enroll) ProtoMessage() {}
 
 func (x *Enroll) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[7]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +636,7 @@ func (x *Enroll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enroll.ProtoReflect.Descriptor instead.
 func (*Enroll) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Enroll) GetRoot() []byte {
@@ -583,7 +670,7 @@ type Adopts struct {
 
 func (x *Adopts) Reset() {
 	*x = Adopts{}
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +682,7 @@ func (x *Adopts) String() string {
 func (*Adopts) ProtoMessage() {}
 
 func (x *Adopts) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[8]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +695,7 @@ func (x *Adopts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopts.ProtoReflect.Descriptor instead.
 func (*Adopts) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Adopts) GetAdopts() []*Adopt {
@@ -633,7 +720,7 @@ type Adopt struct {
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +732,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[9]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +745,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{9}
+	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Adopt) GetRoot() []byte {
@@ -717,7 +804,7 @@ type Releases struct {
 
 func (x *Releases) Reset() {
 	*x = Releases{}
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +816,7 @@ func (x *Releases) String() string {
 func (*Releases) ProtoMessage() {}
 
 func (x *Releases) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[10]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +829,7 @@ func (x *Releases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Releases.ProtoReflect.Descriptor instead.
 func (*Releases) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{10}
+	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Releases) GetReleases() []*RootRelease {
@@ -779,7 +866,7 @@ type RootRelease struct {
 
 func (x *RootRelease) Reset() {
 	*x = RootRelease{}
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +878,7 @@ func (x *RootRelease) String() string {
 func (*RootRelease) ProtoMessage() {}
 
 func (x *RootRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[11]
+	mi := &file_rootfence_internal_v1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +891,7 @@ func (x *RootRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootRelease.ProtoReflect.Descriptor instead.
 func (*RootRelease) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{11}
+	return file_rootfence_internal_v1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RootRelease) GetRoot() []byte {
@@ -857,11 +944,20 @@ const file_rootfence_internal_v1_feed_proto_rawDesc = "" +
 	"\x06wanted\x18\x04 \x03(\fR\x06wanted\x12(\n" +
 	"\rreserve_bytes\x18\n" +
 	" \x01(\x04H\x00R\freserveBytes\x88\x01\x01B\x10\n" +
-	"\x0e_reserve_bytes\"\x81\x01\n" +
+	"\x0e_reserve_bytes\"\xbf\x01\n" +
 	"\tDelivered\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12<\n" +
 	"\x06leaves\x18\x02 \x03(\v2$.rootfence.internal.v1.PartitionLeafR\x06leaves\x12\x1c\n" +
-	"\tconfirmed\x18\x03 \x03(\rR\tconfirmed\"c\n" +
+	"\tconfirmed\x18\x03 \x03(\rR\tconfirmed\x12<\n" +
+	"\atimings\x18\x84\a \x03(\v2!.rootfence.internal.v1.LeafTimingR\atimings\"\xa1\x01\n" +
+	"\n" +
+	"LeafTiming\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\rR\x05place\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\x04R\x04node\x12!\n" +
+	"\ffence_micros\x18\x03 \x01(\rR\vfenceMicros\x12%\n" +
+	"\x0epermits_micros\x18\x04 \x01(\rR\rpermitsMicros\x12\x1f\n" +
+	"\vleaf_micros\x18\x05 \x01(\rR\n" +
+	"leafMicros\"c\n" +
 	"\x05Renew\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1e\n" +
 	"\vlow_on_disk\x18\x02 \x01(\bR\tlowOnDisk\x12\x1c\n" +
@@ -906,54 +1002,56 @@ func file_rootfence_internal_v1_feed_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_feed_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_rootfence_internal_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_rootfence_internal_v1_feed_proto_goTypes = []any{
 	(*FeedItem)(nil),          // 0: rootfence.internal.v1.FeedItem
 	(*Fence)(nil),             // 1: rootfence.internal.v1.Fence
 	(*Grant)(nil),             // 2: rootfence.internal.v1.Grant
 	(*Deliver)(nil),           // 3: rootfence.internal.v1.Deliver
 	(*Delivered)(nil),         // 4: rootfence.internal.v1.Delivered
-	(*Renew)(nil),             // 5: rootfence.internal.v1.Renew
-	(*Renewed)(nil),           // 6: rootfence.internal.v1.Renewed
-	(*Enroll)(nil),            // 7: rootfence.internal.v1.Enroll
-	(*Adopts)(nil),            // 8: rootfence.internal.v1.Adopts
-	(*Adopt)(nil),             // 9: rootfence.internal.v1.Adopt
-	(*Releases)(nil),          // 10: rootfence.internal.v1.Releases
-	(*RootRelease)(nil),       // 11: rootfence.internal.v1.RootRelease
-	(*SuspensionStep)(nil),    // 12: rootfence.internal.v1.SuspensionStep
-	(*Subset)(nil),            // 13: rootfence.internal.v1.Subset
-	(*Sealed)(nil),            // 14: rootfence.internal.v1.Sealed
-	(*PartitionLeaf)(nil),     // 15: rootfence.internal.v1.PartitionLeaf
-	(*apiv1.CarrierSpec)(nil), // 16: rootfence.v1.CarrierSpec
-	(*Adoption)(nil),          // 17: rootfence.internal.v1.Adoption
-	(*Rights)(nil),            // 18: rootfence.internal.v1.Rights
-	(Tie)(0),                  // 19: rootfence.internal.v1.Tie
-	(*Descent)(nil),           // 20: rootfence.internal.v1.Descent
-	(*Release)(nil),           // 21: rootfence.internal.v1.Release
+	(*LeafTiming)(nil),        // 5: rootfence.internal.v1.LeafTiming
+	(*Renew)(nil),             // 6: rootfence.internal.v1.Renew
+	(*Renewed)(nil),           // 7: rootfence.internal.v1.Renewed
+	(*Enroll)(nil),            // 8: rootfence.internal.v1.Enroll
+	(*Adopts)(nil),            // 9: rootfence.internal.v1.Adopts
+	(*Adopt)(nil),             // 10: rootfence.internal.v1.Adopt
+	(*Releases)(nil),          // 11: rootfence.internal.v1.Releases
+	(*RootRelease)(nil),       // 12: rootfence.internal.v1.RootRelease
+	(*SuspensionStep)(nil),    // 13: rootfence.internal.v1.SuspensionStep
+	(*Subset)(nil),            // 14: rootfence.internal.v1.Subset
+	(*Sealed)(nil),            // 15: rootfence.internal.v1.Sealed
+	(*PartitionLeaf)(nil),     // 16: rootfence.internal.v1.PartitionLeaf
+	(*apiv1.CarrierSpec)(nil), // 17: rootfence.v1.CarrierSpec
+	(*Adoption)(nil),          // 18: rootfence.internal.v1.Adoption
+	(*Rights)(nil),            // 19: rootfence.internal.v1.Rights
+	(Tie)(0),                  // 20: rootfence.internal.v1.Tie
+	(*Descent)(nil),           // 21: rootfence.internal.v1.Descent
+	(*Release)(nil),           // 22: rootfence.internal.v1.Release
 }
 var file_rootfence_internal_v1_feed_proto_depIdxs = []int32{
 	1,  // 0: rootfence.internal.v1.FeedItem.fence:type_name -> rootfence.internal.v1.Fence
 	2,  // 1: rootfence.internal.v1.FeedItem.grant:type_name -> rootfence.internal.v1.Grant
-	12, // 2: rootfence.internal.v1.FeedItem.suspension:type_name -> rootfence.internal.v1.SuspensionStep
-	13, // 3: rootfence.internal.v1.FeedItem.only:type_name -> rootfence.internal.v1.Subset
-	14, // 4: rootfence.internal.v1.FeedItem.sealed:type_name -> rootfence.internal.v1.Sealed
+	13, // 2: rootfence.internal.v1.FeedItem.suspension:type_name -> rootfence.internal.v1.SuspensionStep
+	14, // 3: rootfence.internal.v1.FeedItem.only:type_name -> rootfence.internal.v1.Subset
+	15, // 4: rootfence.internal.v1.FeedItem.sealed:type_name -> rootfence.internal.v1.Sealed
 	0,  // 5: rootfence.internal.v1.Deliver.items:type_name -> rootfence.internal.v1.FeedItem
-	15, // 6: rootfence.internal.v1.Delivered.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
-	6,  // 7: rootfence.internal.v1.Renewed.neighbors:type_name -> rootfence.internal.v1.Renewed
-	16, // 8: rootfence.internal.v1.Enroll.children:type_name -> rootfence.v1.CarrierSpec
-	9,  // 9: rootfence.internal.v1.Adopts.adopts:type_name -> rootfence.internal.v1.Adopt
-	17, // 10: rootfence.internal.v1.Adopt.carriers:type_name -> rootfence.internal.v1.Adoption
-	18, // 11: rootfence.internal.v1.Adopt.rights:type_name -> rootfence.internal.v1.Rights
-	19, // 12: rootfence.internal.v1.Adopt.tie:type_name -> rootfence.internal.v1.Tie
-	20, // 13: rootfence.internal.v1.Adopt.ancestors:type_name -> rootfence.internal.v1.Descent
-	11, // 14: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
-	13, // 15: rootfence.internal.v1.Releases.stopped:type_name -> rootfence.internal.v1.Subset
-	21, // 16: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	16, // 6: rootfence.internal.v1.Delivered.leaves:type_name -> rootfence.internal.v1.PartitionLeaf
+	5,  // 7: rootfence.internal.v1.Delivered.timings:type_name -> rootfence.internal.v1.LeafTiming
+	7,  // 8: rootfence.internal.v1.Renewed.neighbors:type_name -> rootfence.internal.v1.Renewed
+	17, // 9: rootfence.internal.v1.Enroll.children:type_name -> rootfence.v1.CarrierSpec
+	10, // 10: rootfence.internal.v1.Adopts.adopts:type_name -> rootfence.internal.v1.Adopt
+	18, // 11: rootfence.internal.v1.Adopt.carriers:type_name -> rootfence.internal.v1.Adoption
+	19, // 12: rootfence.internal.v1.Adopt.rights:type_name -> rootfence.internal.v1.Rights
+	20, // 13: rootfence.internal.v1.Adopt.tie:type_name -> rootfence.internal.v1.Tie
+	21, // 14: rootfence.internal.v1.Adopt.ancestors:type_name -> rootfence.internal.v1.Descent
+	12, // 15: rootfence.internal.v1.Releases.releases:type_name -> rootfence.internal.v1.RootRelease
+	14, // 16: rootfence.internal.v1.Releases.stopped:type_name -> rootfence.internal.v1.Subset
+	22, // 17: rootfence.internal.v1.RootRelease.release:type_name -> rootfence.internal.v1.Release
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_feed_proto_init() }
@@ -971,7 +1069,7 @@ func file_rootfence_internal_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_feed_proto_rawDesc), len(file_rootfence_internal_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

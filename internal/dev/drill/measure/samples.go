@@ -25,6 +25,7 @@ type Samples struct {
 	Refused map[string]Refusal `json:"refused"`
 	// Callers has the waits of a sample of the live effects, by their kind of caller.
 	Callers map[string]Histogram `json:"callers"`
+	Timed   []TimedRevoke        `json:"timed,omitempty"`
 	// Groups and Processes are for the caller of Take to fill in. Of several generators, one has them.
 	Groups    []Group   `json:"groups,omitempty"`
 	Processes []Process `json:"processes,omitempty"`
@@ -167,6 +168,7 @@ func Merge(parts ...*Samples) *Samples {
 			s.Storms[i].merge(storm)
 		}
 		s.Groups, s.Processes = append(s.Groups, part.Groups...), append(s.Processes, part.Processes...)
+		s.Timed = append(s.Timed, part.Timed...)
 		for name, waits := range part.Callers {
 			s.callerWaits(name).Merge(waits)
 		}

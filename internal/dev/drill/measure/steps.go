@@ -87,7 +87,7 @@ func tierOf(name string, processes []Process) Tier {
 	for mode, seconds := range tier.Modes {
 		tier.Modes[mode] = ratio(seconds, all)
 	}
-	for _, family := range timing.Families {
+	for _, family := range timing.CallFamilies {
 		for _, step := range family.Steps {
 			if name := StepName(family, step); steps[name].Count() > 0 {
 				c := steps[name]

@@ -246,6 +246,7 @@ func (t *taker) takeRevokes(s *Samples) {
 		}
 		all = append(all, v)
 		s.Counts[revokes]++
+		s.addTimed(v)
 		t.second(s, v.Due).Ack.Add(since(v.Due, v.Acked))
 		t.second(s, v.Due).Certificate.Add(since(v.Due, v.Certified))
 		s.Waits[operatorLate].Add(since(v.Due, v.Sent))

@@ -68,6 +68,8 @@ type Event struct {
 	// Root is a position in the order's roots.
 	Root int
 	Text string
+	// Timing may come with Final.
+	Timing *record.RevokeTiming
 }
 
 // task carries out one order.
@@ -83,6 +85,10 @@ type task struct {
 
 func (t *task) tell(kind Kind, root int, text string) {
 	t.report(Event{Kind: kind, At: t.now(), Root: root, Text: text})
+}
+
+func (t *task) tellFinal(root int, c *apiv1.StreamedCertificate) {
+	t.report(Event{Kind: Final, At: t.now(), Root: root, Text: codec.View(c.Envelope), Timing: record.TimingOf(c.Timing)})
 }
 
 func (t *task) epochs(roots []int) (epochs []*apiv1.RootEpoch) {
@@ -146,26 +152,31 @@ func (t *task) ask(ctx context.Context, roots []int, wait time.Duration) (heard 
 	call, cancel := context.WithTimeout(ctx, wait+answerTimeout)
 	defer cancel()
 	heard = map[int]Kind{}
-	hear := func(kind Kind, name string, epoch uint32, text string) {
-		if root, ours := t.positions[name]; ours && epoch == record.Epoch {
+	hear := func(kind Kind, name string, epoch uint32) (root int, ours bool) {
+		root, ours = t.positions[name]
+		if ours = ours && epoch == record.Epoch; ours {
 			heard[root] = kind
-			t.tell(kind, root, text)
-			if kind == Acknowledged && len(heard) == 1 {
-				t.fetch(ctx, t.checkFinal, []int{root})
-			}
 		}
+		return root, ours
 	}
 	request := &apiv1.RevokeRequest{
 		Roots: t.epochs(roots), Reason: "drill storm", WaitMs: new(uint32(wait.Milliseconds())),
 	}
 	return heard, t.client.RevokeAndCertify(call, request, func(e *apiv1.RevokeEvent) error {
 		for _, state := range e.Revocations {
-			if state.Acknowledged {
-				hear(Acknowledged, state.Root, state.Epoch, "")
+			if !state.Acknowledged {
+				continue
+			}
+			if root, ours := hear(Acknowledged, state.Root, state.Epoch); ours {
+				if t.tell(Acknowledged, root, ""); len(heard) == 1 {
+					t.fetch(ctx, t.checkFinal, []int{root})
+				}
 			}
 		}
 		if c := e.Certificate; c != nil {
-			hear(Final, c.Root, c.Epoch, codec.View(c.Envelope))
+			if root, ours := hear(Final, c.Root, c.Epoch); ours {
+				t.tellFinal(root, c)
+			}
 		}
 		return nil
 	})
@@ -237,7 +248,7 @@ func (t *task) fetchStream(ctx context.Context, roots []int) error {
 		if !ours {
 			return fmt.Errorf("a certificate of %q came, which was not asked for", c.Root)
 		}
-		t.tell(Final, root, codec.View(c.Envelope))
+		t.tellFinal(root, c)
 		return nil
 	})
 }

@@ -122,6 +122,8 @@ type Revoke struct {
 	Due, Sent, Reported, Acked, Certified Time
 	// Provisional is a certificate from before the acknowledgement, if there was a wait.
 	Provisional, Final string
+	// Timing is nil unless it came with the final certificate.
+	Timing *RevokeTiming
 	// Carriers and Indeterminate are the checker's counts of the final certificate.
 	Carriers, Indeterminate int
 }
