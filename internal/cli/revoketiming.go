@@ -30,8 +30,8 @@ func explainWait(command *cobra.Command, c *client.Client, set incident.Epochs, 
 	if len(timings) == 0 || timings[0].Took() < explainAfter {
 		return
 	}
-	slowest := timings[0]
-	longest := slices.MaxFunc(slowest.Steps, func(a, b *apiv1.RevokeStep) int { return cmp.Compare(a.Micros, b.Micros) })
+	slowest, byLength := timings[0], func(a, b *apiv1.RevokeStep) int { return cmp.Compare(a.Micros, b.Micros) }
+	longest := slices.MaxFunc(slowest.Steps, byLength)
 	say(command.ErrOrStderr(), "The revoke of %s took %s ms. Its longest step took %s ms, at %s: %s.", slowest.Root,
 		millisText(slowest.Took()), millisText(timing.FromMicros(longest.Micros)), longest.Group, stepWords(longest))
 }

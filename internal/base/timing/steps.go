@@ -6,16 +6,33 @@ import (
 )
 
 // The steps of a call at an edge's loop. Those with a leader's answer include the batch's wait.
-var Socket, Batch, SpawnAnswer, CommitAnswer, AdmitAnswer, SettleAnswer Histogram
+var (
+	Socket       Histogram
+	Batch        Histogram
+	SpawnAnswer  Histogram
+	CommitAnswer Histogram
+	AdmitAnswer  Histogram
+	SettleAnswer Histogram
+)
 
 // The steps of a call at a leader. Queue counts operations, and the commits count entries.
-var Queue, SinkCommit, ShardCommit Histogram
+var (
+	Queue       Histogram
+	SinkCommit  Histogram
+	ShardCommit Histogram
+)
 
 // The steps of an external effect at its guard, besides the upstream's.
-var Admission, Settlement Histogram
+var (
+	Admission  Histogram
+	Settlement Histogram
+)
 
 // Sync has the writes of a node's log, and RoundTrip the pings between members.
-var Sync, RoundTrip Histogram
+var (
+	Sync      Histogram
+	RoundTrip Histogram
+)
 
 // upstreams has a *Histogram for each service. They are exported as one, and only a status tells them apart.
 var upstreams sync.Map

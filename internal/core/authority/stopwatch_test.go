@@ -14,7 +14,8 @@ import (
 const heldUp = 300 * time.Millisecond
 
 func timingOf(w *coretest.World, root ident.Root) *apiv1.RevokeTiming {
-	return w.Ask(w.Shard(root), &pb.AwaitFinal{Roots: [][]byte{[]byte(root)}, WaitMs: 2000}).(*pb.RootDetails).Timings[0]
+	request := &pb.AwaitFinal{Roots: [][]byte{[]byte(root)}, WaitMs: 2000}
+	return w.Ask(w.Shard(root), request).(*pb.RootDetails).Timings[0]
 }
 
 func TestAFinishedRevokeSaysWhichStepAndPartitionHeldItUp(t *testing.T) {

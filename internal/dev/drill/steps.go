@@ -114,7 +114,7 @@ func short(v measure.Value) string {
 
 // writeRevokeSteps says where the revokes' time went.
 func (s *summary) writeRevokeSteps() {
-	const steps, finishes, shownNodes = "%-30s %8v %8v %8v %8v  %v", "%-30s %8v %8v %8v", 4
+	const steps, finishes, shownNodes = "%-30s %8v %8v %8v %8v  %8v", "%-30s %8v %8v %8v", 4
 	t := s.RevokeSteps
 	if t == nil {
 		return
@@ -122,7 +122,7 @@ func (s *summary) writeRevokeSteps() {
 	s.line("revokes, ms", steps, fmt.Sprint(t.Revokes, " were timed"), "median", "p90", "p99", "the last",
 		"mean in the slowest 1%")
 	for _, r := range t.Steps {
-		s.line("", steps, r.Name, short(r.P50), short(r.P90), short(r.P99), short(r.Last), fmt.Sprintf("%8s", short(r.Tail)))
+		s.line("", steps, r.Name, short(r.P50), short(r.P90), short(r.P99), short(r.Last), short(r.Tail))
 	}
 	if len(t.Finishes) == 0 {
 		return

@@ -24,6 +24,8 @@ func (s *Samples) addTimed(v *record.Revoke) {
 	}
 }
 
+func (v *TimedRevoke) all() time.Duration { return v.All }
+
 // travel is the part of the operator's wait that no server has counted.
 func (v *TimedRevoke) travel() time.Duration {
 	rest := v.All - v.Late
@@ -81,7 +83,7 @@ func (s *Samples) RevokeSteps() *RevokeSteps {
 	for step := range timing.RevokeSteps {
 		add(step.Words(), func(v *TimedRevoke) time.Duration { return v.Steps[step] })
 	}
-	add("all", func(v *TimedRevoke) time.Duration { return v.All })
+	add("all", (*TimedRevoke).all)
 	for _, v := range slowest {
 		table.Tail[cmp.Or(v.Node, "none")]++
 	}
@@ -107,7 +109,8 @@ func (t *RevokeSteps) addFinishes(revokes []TimedRevoke) {
 	}
 	partitions := func(p int, of func(*TimedRevoke) [3]time.Duration) (times [3]time.Duration) {
 		for i := range times {
-			times[i] = record.Percentile(sortedTimes(revokes, func(v *TimedRevoke) time.Duration { return of(v)[i] }), p)
+			each := sortedTimes(revokes, func(v *TimedRevoke) time.Duration { return of(v)[i] })
+			times[i] = record.Percentile(each, p)
 		}
 		return times
 	}
@@ -118,7 +121,7 @@ func (t *RevokeSteps) addFinishes(revokes []TimedRevoke) {
 	nodes := func(p int) [3]time.Duration {
 		var times []time.Duration
 		for own := range maps.Values(byNode) {
-			times = append(times, record.Percentile(sortedTimes(own, func(v *TimedRevoke) time.Duration { return v.All }), p))
+			times = append(times, record.Percentile(sortedTimes(own, (*TimedRevoke).all), p))
 		}
 		return record.HalfMostAll(times)
 	}

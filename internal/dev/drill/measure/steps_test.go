@@ -29,7 +29,8 @@ func TestTheSlowestRevokesOfAllGeneratorsMakeTheTail(t *testing.T) {
 	const milli = time.Millisecond
 	parts := []*Samples{newSamples(1), newSamples(1)}
 	for i := range 200 {
-		took := &record.RevokeTiming{Node: fmt.Sprint("sink-", i%2), Finished: [3]time.Duration{milli, 2 * milli, 3 * milli}}
+		took := &record.RevokeTiming{Node: fmt.Sprint("sink-", i%2)}
+		took.Finished = [3]time.Duration{milli, 2 * milli, 3 * milli}
 		if took.Steps[timing.Cut] = 4 * milli; i >= 198 {
 			took.Steps[timing.Permits], took.Node = time.Duration(i-197)*100*milli, "sink-2"
 		}

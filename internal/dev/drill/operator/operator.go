@@ -88,7 +88,8 @@ func (t *task) tell(kind Kind, root int, text string) {
 }
 
 func (t *task) tellFinal(root int, c *apiv1.StreamedCertificate) {
-	t.report(Event{Kind: Final, At: t.now(), Root: root, Text: codec.View(c.Envelope), Timing: record.TimingOf(c.Timing)})
+	at, took := t.now(), record.TimingOf(c.Timing)
+	t.report(Event{Kind: Final, At: at, Root: root, Text: codec.View(c.Envelope), Timing: took})
 }
 
 func (t *task) epochs(roots []int) (epochs []*apiv1.RootEpoch) {
