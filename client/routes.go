@@ -199,11 +199,16 @@ func (c *Client) askMap(ctx context.Context, n *node) error {
 	}
 	n.id.Store(answer.Node)
 	n.opinion.Store(&opinion{askedAt, answer.Leaders})
-	for id := range answer.Leaders {
+	var witnesses []*node
+	for id, named := range answer.Leaders {
 		if g := r.groups[topology.GroupID(id)]; g != nil {
 			g.followMajority(r, now)
+			if known := g.lead.Load(); g.service == "" && known.leader != r.byID[topology.NodeID(named)] {
+				witnesses = append(witnesses, known.members...)
+			}
 		}
 	}
+	c.settleDispute(witnesses, now)
 	return nil
 }
 

@@ -3,6 +3,8 @@ package client
 import (
 	"testing"
 	"time"
+
+	"github.com/rootfence/rootfence/api/apiv1"
 )
 
 // A sweep holds the mutex that answers need, and every new call wakes it. A slow machine only lengthens the rest.
@@ -26,5 +28,28 @@ func TestALongSweepRestsAlthoughANewCallHasWokenIt(t *testing.T) {
 	sweep.wake()
 	if rest := <-rested; rest < restFactor*work {
 		t.Errorf("a sweep of %v rested for %v", work, rest)
+	}
+}
+
+// n1 passes each revoke on, so none stalls, and no answer names the new leader.
+func TestAClientThatOnlyRevokesFollowsAHandover(t *testing.T) {
+	f, c := newFakeCluster(t, nil)
+	revoke := func() string {
+		answer, err := c.Revoke(t.Context(), &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: "run", Epoch: 1}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return answer.Revocations[0].RevokedBy
+	}
+	if by := revoke(); by != "n1" {
+		t.Fatalf("%s took the first revoke", by)
+	}
+	for _, n := range f.nodes {
+		n.leader.Store(3)
+	}
+	for end := time.Now().Add(10 * refreshInterval); revoke() != "n3"; time.Sleep(time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("the client stays with the former leader")
+		}
 	}
 }

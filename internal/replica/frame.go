@@ -28,8 +28,8 @@ const (
 	healthNearReserve
 	// healthResigned means that its node is stopping.
 	healthResigned
-	// healthRemote means that another member reaches a majority much sooner, or lately did.
-	healthRemote
+	// healthStandsBack means that it has a handicap, or lately had (standback.go).
+	healthStandsBack
 	// These are the flaws, with any of which it could not serve as the leader (fitness.go). Release 0.6.0 ignores them.
 	healthLacksTenant
 	healthCutFromMajority

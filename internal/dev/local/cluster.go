@@ -229,6 +229,11 @@ func (c *Cluster) Pause(name string) error {
 	})
 }
 
+// Interrupt freezes a process until Resume, and does not wait for its threads to stop.
+func (c *Cluster) Interrupt(name string) error {
+	return c.with(name, func(p *process) error { return p.signal(syscall.SIGSTOP) })
+}
+
 // Resume wakes a paused process.
 func (c *Cluster) Resume(name string) error {
 	return c.with(name, func(p *process) error {

@@ -126,6 +126,12 @@ func Start(config Config) (*Host, error) {
 		return nil, errors.Join(fmt.Errorf("marking the data directory: %w", err), h.Close())
 	}
 	h.watchStores(config.DataDir)
+	h.shell.Background(func() {
+		if err := sampleWaits(h.shell.stopped, h.NoteWait); err != nil {
+			config.Log.Warn("this node cannot measure its waits for a processor, so its leaders will stay "+
+				"if the machine is starved", "error", err)
+		}
+	})
 	return h, nil
 }
 

@@ -44,6 +44,8 @@ type link struct {
 	bestSince instant
 	// degradedSince is 0 unless it is proven much slower than its best.
 	degradedSince instant
+	// wait is the most that the other node takes its wait for a processor for (starvation.go), or 0 if it has not said.
+	wait time.Duration
 	// onward has the round trips that the other node trusts its own links to make.
 	onward map[topology.NodeID]time.Duration
 }

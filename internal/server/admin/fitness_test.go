@@ -44,6 +44,8 @@ func (machineHost) Status() []replica.Status { return nil }
 
 func (machineHost) DegradedLinks() []replica.DegradedLink { return nil }
 
+func (machineHost) Starvation() (replica.Starvation, bool) { return replica.Starvation{}, false }
+
 func (h machineHost) TryDisk(synced func()) {
 	if !h.m.stalled {
 		synced()

@@ -14,8 +14,15 @@ func (s *Server) SetLeaderZones(ctx context.Context, request *apiv1.SetLeaderZon
 	return s.changeMap(ctx, &pb.ChangeControl{Change: &pb.ChangeControl_SetLeaderZones{SetLeaderZones: request}}, nil)
 }
 
-// linkProblems names this node's links that are slow or lose packets.
-func (s *Server) linkProblems(m *topology.Map) (problems []string) {
+// slowness names this node if it is starved, and its links that are slow or lose packets.
+func (s *Server) slowness(m *topology.Map) (problems []string) {
+	if waits, starved := s.config.Host.Starvation(); starved {
+		problems = append(problems, fmt.Sprintf(
+			"the machine of node %s is short of processor time, so the node leads only if no other can: "+
+				"a thread waits %.1f ms for a processor there, and %.1f on the other members' machines; "+
+				"look for stolen time, a CPU limit or another busy program",
+			m.NodeName(s.config.Self), waits.Wait.Seconds()*1000, waits.Others.Seconds()*1000))
+	}
 	for _, link := range s.config.Host.DegradedLinks() {
 		problems = append(problems, fmt.Sprintf(
 			"the link from %s to %s is slow or loses packets: a round trip often takes %d ms or more, "+

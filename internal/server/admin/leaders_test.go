@@ -25,3 +25,20 @@ func TestStatusNamesASlowLink(t *testing.T) {
 		t.Errorf("the problems are %q", problems)
 	}
 }
+
+type starvedHost struct{ machineHost }
+
+func (starvedHost) Starvation() (replica.Starvation, bool) {
+	return replica.Starvation{Wait: 3200 * time.Microsecond, Others: 100 * time.Microsecond}, true
+}
+
+func TestStatusNamesAStarvedMachine(t *testing.T) {
+	m := authorityMachines(t)[1]
+	m.config.Host = starvedHost{machineHost{m: m}}
+	namesIt := func(problem string) bool {
+		return strings.Contains(problem, "authority-0 is short of processor") && strings.Contains(problem, "3.2 ms")
+	}
+	if problems := m.status().Problems; !slices.ContainsFunc(problems, namesIt) {
+		t.Errorf("the problems are %q", problems)
+	}
+}

@@ -173,6 +173,9 @@ func (in *Injector) carryOut(ctx context.Context, f workload.Fault, done *record
 	in.Log.Info("fault begins", "fault", done.Description)
 	done.Start = rec.Now()
 	err := in.begin(hit)
+	if err == nil && f.Kind == workload.Starve {
+		err = in.starve(ctx, hit, done.End)
+	}
 	if err == nil && !rec.SleepUntil(ctx, done.End) {
 		return context.Cause(ctx)
 	}

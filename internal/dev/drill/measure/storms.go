@@ -65,6 +65,7 @@ func (s *Samples) ByStorm() []map[string]Value {
 		}
 		for name, waits := range storm.Waits {
 			all[i][fmt.Sprint(name, "_p50_ms")] = waits.Percentile(50)
+			all[i][fmt.Sprint(name, "_p90_ms")] = waits.Percentile(90)
 			all[i][fmt.Sprint(name, "_p99_ms")] = waits.Percentile(99)
 		}
 	}

@@ -310,12 +310,13 @@ func (w *Workload) validateHostile(p *problems, key string, h Hostile) {
 func (w *Workload) validateFault(p *problems, key string, f Fault) {
 	within(p, key+"at_s", f.At, 0, w.Duration)
 	within(p, key+"for_s", f.For, 0, maxSeconds)
-	oneOf(p, key+"kind", f.Kind, Pause, Kill, PowerLoss, Wipe, Rollback, Partition, SlowLink, SlowDisk, ClockStep)
+	oneOf(p, key+"kind", f.Kind, Pause, Kill, PowerLoss, Wipe, Rollback, Partition, SlowLink, SlowDisk, Starve,
+		ClockStep)
 	oneOf(p, key+"target", f.Target, Sink, Authority, Ledger, Edge, Host, Machine, Product, Workers)
 	if f.Target == Edge {
 		p.require(w.UsesEdges(),
 			"%starget is edge, and an only client calls the nodes; add clients or connections", key)
-		oneOf(p, key+"kind of an edge's fault", f.Kind, Pause, Kill, Partition)
+		oneOf(p, key+"kind of an edge's fault", f.Kind, Pause, Kill, Partition, Starve)
 	}
 	within(p, key+"redeliver_s", f.Redeliver, 0, maxSeconds)
 	if f.Service != nil {
@@ -326,14 +327,17 @@ func (w *Workload) validateFault(p *problems, key string, f Fault) {
 	switch f.Kind {
 	case SlowLink, SlowDisk:
 		within(p, key+"ms", f.Amount, 0, maxMillis)
+	case Starve:
+		within(p, key+"ms", f.Amount, 1, StarvePeriod-1)
 	case ClockStep:
 		within(p, key+"ms", f.Amount, -1e12, 1e12)
 	default:
-		p.require(f.Amount == 0, "%sms applies only to slow_link, slow_disk and clock_step; remove it", key)
+		p.require(f.Amount == 0, "%sms applies only to slow_link, slow_disk, starve and clock_step; remove it", key)
 	}
 	if f.Target == Workers {
 		within(p, key+"count", f.Count, 1, 100)
-		p.require(f.Kind != SlowLink, "%skind is slow_link, which cannot delay workers; choose another target", key)
+		p.require(f.Kind != SlowLink && f.Kind != Starve,
+			"%skind is %s, which cannot delay workers; choose another target", key, f.Kind)
 		p.require(f.Kind != SlowDisk && f.Kind != ClockStep,
 			"%skind is %s, and workers use neither a disk nor a wall clock; choose another target", key, f.Kind)
 		return

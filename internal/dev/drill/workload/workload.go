@@ -220,8 +220,12 @@ const (
 	Partition Kind = "partition"
 	SlowLink  Kind = "slow_link"
 	SlowDisk  Kind = "slow_disk"
+	Starve    Kind = "starve"
 	ClockStep Kind = "clock_step"
 )
+
+// StarvePeriod is the time of which a starved process loses the fault's Amount.
+const StarvePeriod Millis = 10
 
 // NeedsProxy reports whether the fault is one of the network.
 func (k Kind) NeedsProxy() bool { return k == Partition || k == SlowLink }
