@@ -78,6 +78,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [One setting orders the leaders' zones](leader-zones.md)
 - [On Kubernetes, nodes bootstrap by ticket](kubernetes.md)
 - [The scrubber](scrubber.md)
+- [Parity beside blob files](parity-beside-blob-files.md)
 - [An archived root has one index](archive-index.md)
 - [A live root's old rows move to the archive](moving-live-rows.md)
 

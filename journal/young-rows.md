@@ -65,11 +65,11 @@ In `restart.json`, a sink was killed after 46 s and 1.7 million rows. The longes
 - **The index's secret came from the signing key until the first filing.** A copying checkpoint now stores it too.
 - **A start needs the copies, so their decay costs the replica,** as the log's does. If all three replicas have a damaged copy, the group stops, where three damaged chunks would not stop it.
   `three-decays-stop-group.py` showed us this, because its one root's large results stayed young. Copying those spared no key and wrote each byte twice, so a ledger whose average root fills a chunk now files.
-  That case passes unchanged, but a wide partition still has the risk for the rows of its last 17 checkpoints.
+  That case passes unchanged, but a wide partition still had the risk for the rows of its last 17 checkpoints.
 
 ## A second reader's tests
 
-**The decay is reproduced, and stays open.** `three-decayed-young-rows-stop-group.py` changes one byte of a different recent row in each store, among about 200 roots.
+**The decay is reproduced.** [Parity](parity-beside-blob-files.md) has since ended it. `three-decayed-young-rows-stop-group.py` changes one byte of a different recent row in each store, among about 200 roots.
 0.7.0 then went on serving, and this release set all three stores aside. With one sound replica it healed. No row was lost once the damage was undone.
 Restarting only one node did the same, since each leader met its own damage while it sent the snapshot. 0.7.0 survived that too.
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -43,6 +44,9 @@ func TestAnyFileLostCutOrFlippedIsAReadErrorOrHarmless(t *testing.T) {
 			try("removed", 0, nil)
 			intact := readFile(t, whole, path)
 			for at := range intact {
+				if strings.HasSuffix(name, ".parity") && at%97 != 0 {
+					continue // It is long, and no read opens it while its blob file is sound.
+				}
 				flipped := slices.Clone(intact)
 				flipped[at] ^= 1
 				try("flipped", at, flipped)

@@ -3,7 +3,6 @@ package store_test
 import (
 	"crypto/rand"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -52,40 +51,51 @@ func fillWithChunks(t *testing.T, db store.DB) map[string]string {
 	return kept
 }
 
+// deleteUntilSmall deletes most chunks, and then commits later until their space is free.
+func deleteUntilSmall(db store.DB, disk vfs.FS, later func(store.Writer)) error {
+	full := bytesIn(disk, "/stores/s")
+	err := db.Commit(deleteMost)
+	for deadline := time.Now().Add(time.Minute); err == nil && bytesIn(disk, "/stores/s") > full/4; {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("the store had %d bytes, and still has %d", full, bytesIn(disk, "/stores/s"))
+		}
+		err = db.Commit(later)
+	}
+	return err
+}
+
+func flipBlobs(t *testing.T, disk vfs.FS) {
+	for _, path := range filesEndingIn(disk, ".blob") {
+		content := readFile(t, disk, path)
+		content[100] ^= 1
+		writeFile(t, disk, path, content)
+	}
+}
+
 func giveSpaceBack(t *testing.T, busy bool) {
 	disk := vfs.NewMem()
 	v := onDisk(t, disk, "/stores")
 	db := opened(t, v, "s")
 	kept := fillWithChunks(t, db)
-	full := bytesIn(disk, "/stores/s")
-	must.Do(t, db.Commit(deleteMost))
-	for deadline := time.Now().Add(time.Minute); bytesIn(disk, "/stores/s") > full/4; {
-		if time.Now().After(deadline) {
-			t.Fatalf("the store had %d bytes, and still has %d", full, bytesIn(disk, "/stores/s"))
-		}
-		must.Do(t, db.Commit(func(w store.Writer) {
-			if busy {
-				deleteMost(w)
-			}
-		}))
+	later := func(store.Writer) {}
+	if busy {
+		later = deleteMost
 	}
+	must.Do(t, deleteUntilSmall(db, disk, later))
 	must.Do(t, db.Close())
 	expect(t, v, "s", kept)
 }
 
-// Only the rewrite of a blob file reads the bad block.
+// Only the rewrite of a blob file reads the bad block, and no parity can undo the damage.
 func TestARewriteThatMeetsACorruptBlockIsAReadError(t *testing.T) {
 	disk := vfs.NewMem()
 	v := onDisk(t, disk, "/stores")
 	db := opened(t, v, "s")
 	fillWithChunks(t, db)
 	must.Do(t, db.Close())
-	for _, name := range must.Get(disk.List("/stores/s")) {
-		if path := disk.PathJoin("/stores/s", name); strings.HasSuffix(name, ".blob") {
-			content := readFile(t, disk, path)
-			content[100] ^= 1
-			writeFile(t, disk, path, content)
-		}
+	flipBlobs(t, disk)
+	for _, path := range filesEndingIn(disk, ".parity") {
+		must.Do(t, disk.Remove(path))
 	}
 	db = opened(t, v, "s")
 	var err error

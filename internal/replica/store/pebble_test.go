@@ -186,6 +186,9 @@ func TestDamageIsAReadError(t *testing.T) {
 				for _, path := range paths {
 					err = errors.Join(err, damage(path))
 				}
+				for _, parity := range must.Get(filepath.Glob(filepath.Join(dir, "s", "*.parity"))) {
+					err = errors.Join(err, os.Remove(parity))
+				}
 				must.Do(t, err)
 				v := onDisk(t, nil, dir)
 				if got, err := read(v, "s"); !isReadError(err) {
@@ -234,7 +237,7 @@ func TestChangesToOneKeyKeepTheirOrderAmongOtherPrefixes(t *testing.T) {
 
 // A blob file's small content is written and synced as Pebble finishes it.
 func TestAFailureAtTheEndOfADataFileIsReported(t *testing.T) {
-	for _, suffix := range []string{".blob", ".sst"} {
+	for _, suffix := range []string{".blob", ".parity", ".sst"} {
 		for _, kind := range []errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileSyncData} {
 			var broken atomic.Bool
 			disk, reported := vfs.NewCrashableMem(), make(chan error, 1)

@@ -50,8 +50,10 @@ func (p pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File,
 	file, err := p.FS.Create(path, category)
 	switch {
 	case err != nil:
-	case holdsData(path):
-		file = dataFile{newPacedFile(file, p.pace), p.health, strings.HasSuffix(path, blobSuffix)}
+	case strings.HasSuffix(path, tableSuffix):
+		file = dataFile{newPacedFile(file, p.pace), p.health, false}
+	case strings.HasSuffix(path, blobSuffix):
+		file = dataFile{newParityWriter(newPacedFile(file, p.pace), p.FS, path, p.pace), p.health, true}
 	case strings.HasPrefix(p.PathBase(path), manifestPrefix):
 		file = manifestFile{file, p.health}
 	}

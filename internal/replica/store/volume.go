@@ -118,6 +118,7 @@ func (v *diskVolume) Open(name string) (DB, error) {
 	if err := v.mend(name); err != nil {
 		return nil, err
 	}
+	removeStrayParity(v.fs, v.path(name))
 	return openPebble(v, name, toUse)
 }
 
