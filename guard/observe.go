@@ -24,29 +24,18 @@ func (g *Guard) PassUnfenced(ctx context.Context, again bool) (bool, error) {
 // PassUnfencedCall is PassUnfenced for a request that is named as in Effect.Call. The error is FORBIDDEN if the service
 // does not allow that call. limited says that it allows only some.
 func (g *Guard) PassUnfencedCall(ctx context.Context, call string) (pass, limited bool, err error) {
-	answer, err := g.PassNumberedCall(ctx, call, nil)
+	answer, err := g.AskToPass(ctx, call)
 	return answer.GetPass(), answer.GetLimited(), err
 }
 
-// PassNumberedCall is PassUnfencedCall for a request that a suspension of the service must wait for.
-// If it may have passed, call ReportUnfenced several times a second, until a report has said that it has ended.
-// A nil answer is a no.
-func (g *Guard) PassNumberedCall(
-	ctx context.Context, call string, progress *apiv1.UnfencedProgress,
-) (*apiv1.PassUnfencedResponse, error) {
-	answer, err := g.askUnfenced(ctx, &apiv1.PassUnfencedRequest{Call: call, Progress: progress})
+// AskToPass is PassUnfencedCall with the sink's whole answer. A nil answer is a no.
+func (g *Guard) AskToPass(ctx context.Context, call string) (*apiv1.PassUnfencedResponse, error) {
+	answer, err := g.askUnfenced(ctx, &apiv1.PassUnfencedRequest{Call: call})
 	if answer.GetLimited() && !answer.GetPass() {
 		err = reason.Forbidden.Errorf("the service does not allow %.200q, with a token or without; "+
 			"its owner can add it with `rootfence service set --allow`", call)
 	}
 	return answer, err
-}
-
-// ReportUnfenced tells a node which of the requests of PassNumberedCall have ended.
-func (g *Guard) ReportUnfenced(ctx context.Context, progress *apiv1.UnfencedProgress) error {
-	// Again keeps a node of release 0.6.0 from counting the report as a request.
-	_, err := g.askUnfenced(ctx, &apiv1.PassUnfencedRequest{Again: true, Progress: progress, OnlyReports: true})
-	return err
 }
 
 func (g *Guard) askUnfenced(ctx context.Context, r *apiv1.PassUnfencedRequest) (*apiv1.PassUnfencedResponse, error) {

@@ -26,3 +26,22 @@ it passes nothing before it has heard from the control group (`PASS_FROM_OLD_DIS
 The gateway at first lent its own, and [now does the same](bugs/mcp/mcp-observe-lends-credential.md).
 
 **A misplaced token is refused.** An agent that sends its token as `X-Api-Key` would otherwise run unfenced without noticing, and give the token to the API.
+
+## A suspension no longer counts such requests
+
+Release 0.7.0 had each proxy number its requests without a token, and report their ends to the nodes. A suspension then asked every node until all numbers had ended.
+After many fixes, three scripts still showed a request landing after a success: its caller had hung up, its proxy was silent, or the mode had ended. Without a permit, nothing can prove the end of a request that got no answer.
+
+| option | verdict |
+|---|---|
+| Give each such request a permit | It costs two commits, and every timeout of an old caller would wait for a person |
+| Refuse to suspend an observed service | An operator would lose the means to stop the agents that do send tokens |
+| **Suspend, and answer `FORCED` until the mode is off and a person has confirmed the end** | Chosen. It deletes the numbers, the reports and the wait, about 330 lines |
+
+The word names the period that the API node has read from the control group, so a late retry covers no later period. One observed service forces `suspend --all`, so the answer names it.
+Certificates are unchanged. A request that passed before a root began is no effect of that root.
+
+**The cost.** A service that was observed under an earlier release forces its suspensions from the upgrade on, and the word needs cluster version 8.
+Release 0.7.0's authority would take the missing reports of newer sinks for ends, so the authority is upgraded first.
+
+The twelve scripts about such suspensions keep their triggers. Eleven now require `FORCED` while the request may land and after the mode's end, and success after the word. The one with a dead node requires only the first, since the mode cannot end there.

@@ -1401,8 +1401,6 @@ type NodeStatus struct {
 	RoomBytes *int64 `protobuf:"varint,57,opt,name=room_bytes,json=roomBytes,proto3,oneof" json:"room_bytes,omitempty"`
 	// The requests without a token that it has let pass since it started, by service.
 	UnfencedRequests map[string]uint64 `protobuf:"bytes,120,rep,name=unfenced_requests,json=unfencedRequests,proto3" json:"unfenced_requests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// What proxies and gateways have told it about such requests in the last minute.
-	UnfencedProgress []*UnfencedProgress `protobuf:"bytes,731,rep,name=unfenced_progress,json=unfencedProgress,proto3" json:"unfenced_progress,omitempty"`
 	// Its limit on open files. An earlier release gives none.
 	OpenFilesLimit uint64 `protobuf:"varint,43,opt,name=open_files_limit,json=openFilesLimit,proto3" json:"open_files_limit,omitempty"`
 	// Those of the keys that it started with. A release before cluster version 6 gives none.
@@ -1628,13 +1626,6 @@ func (x *NodeStatus) GetRoomBytes() int64 {
 func (x *NodeStatus) GetUnfencedRequests() map[string]uint64 {
 	if x != nil {
 		return x.UnfencedRequests
-	}
-	return nil
-}
-
-func (x *NodeStatus) GetUnfencedProgress() []*UnfencedProgress {
-	if x != nil {
-		return x.UnfencedProgress
 	}
 	return nil
 }
@@ -3812,7 +3803,9 @@ type ObserveResponse struct {
 	// The requests without a token that the nodes which answered have let pass, since each started.
 	Requests uint64 `protobuf:"varint,2,opt,name=requests,proto3" json:"requests,omitempty"`
 	// The nodes that did not answer. An end waits for them.
-	Unconfirmed   []string `protobuf:"bytes,3,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed []string `protobuf:"bytes,3,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// Requests that have passed may still land, until the mode is off and ConfirmEnded says otherwise.
+	MayStillLand  bool `protobuf:"varint,4,opt,name=may_still_land,json=mayStillLand,proto3" json:"may_still_land,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3866,6 +3859,13 @@ func (x *ObserveResponse) GetUnconfirmed() []string {
 		return x.Unconfirmed
 	}
 	return nil
+}
+
+func (x *ObserveResponse) GetMayStillLand() bool {
+	if x != nil {
+		return x.MayStillLand
+	}
+	return false
 }
 
 type MapChange struct {
@@ -4381,8 +4381,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xb9\n" +
-	"\n" +
+	"\x14GetNodeStatusRequest\"\xf3\t\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06caller\x18\x1e \x01(\tR\x06caller\x12*\n" +
@@ -4413,8 +4412,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x0edisk_days_left\x188 \x01(\x01H\x00R\fdiskDaysLeft\x88\x01\x01\x12\"\n" +
 	"\n" +
 	"room_bytes\x189 \x01(\x03H\x01R\troomBytes\x88\x01\x01\x12[\n" +
-	"\x11unfenced_requests\x18x \x03(\v2..rootfence.v1.NodeStatus.UnfencedRequestsEntryR\x10unfencedRequests\x12L\n" +
-	"\x11unfenced_progress\x18\xdb\x05 \x03(\v2\x1e.rootfence.v1.UnfencedProgressR\x10unfencedProgress\x12(\n" +
+	"\x11unfenced_requests\x18x \x03(\v2..rootfence.v1.NodeStatus.UnfencedRequestsEntryR\x10unfencedRequests\x12(\n" +
 	"\x10open_files_limit\x18+ \x01(\x04R\x0eopenFilesLimit\x12B\n" +
 	"\ffingerprints\x18\xd2\x01 \x01(\v2\x1d.rootfence.v1.KeyFingerprintsR\ffingerprints\x12\x19\n" +
 	"\aarchive\x18\xc7\x05 \x01(\tR\aarchive\x1aC\n" +
@@ -4422,7 +4420,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x11\n" +
 	"\x0f_disk_days_leftB\r\n" +
-	"\v_room_bytes\"\xf3\x04\n" +
+	"\v_room_bytesJ\x06\b\xdb\x05\x10\xdc\x05\"\xf3\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -4606,11 +4604,12 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x13\n" +
 	"\x02on\x18\x02 \x01(\bH\x00R\x02on\x88\x01\x01\x12\x1c\n" +
 	"\tchange_id\x18\xbc\x05 \x01(\tR\bchangeIdB\x05\n" +
-	"\x03_on\"e\n" +
+	"\x03_on\"\x8b\x01\n" +
 	"\x0fObserveResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x12 \n" +
-	"\vunconfirmed\x18\x03 \x03(\tR\vunconfirmed\"Y\n" +
+	"\vunconfirmed\x18\x03 \x03(\tR\vunconfirmed\x12$\n" +
+	"\x0emay_still_land\x18\x04 \x01(\bR\fmayStillLand\"Y\n" +
 	"\tMapChange\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.rootfence.v1.ClusterMapR\x03map\x12 \n" +
 	"\vunconfirmed\x18\x02 \x03(\tR\vunconfirmed\"\xab\x01\n" +
@@ -4759,29 +4758,28 @@ var file_rootfence_v1_cluster_proto_goTypes = []any{
 	nil,                             // 58: rootfence.v1.KeyListFingerprints.KeysEntry
 	(*SuspendedServices)(nil),       // 59: rootfence.v1.SuspendedServices
 	(*commonv1.Declarations)(nil),   // 60: rootfence.v1.Declarations
-	(*UnfencedProgress)(nil),        // 61: rootfence.v1.UnfencedProgress
-	(*ServiceSuspension)(nil),       // 62: rootfence.v1.ServiceSuspension
-	(*SetServiceRequest)(nil),       // 63: rootfence.v1.SetServiceRequest
-	(*SetWebhookRequest)(nil),       // 64: rootfence.v1.SetWebhookRequest
-	(*RemoveWebhookRequest)(nil),    // 65: rootfence.v1.RemoveWebhookRequest
-	(*ListWebhooksRequest)(nil),     // 66: rootfence.v1.ListWebhooksRequest
-	(*SetProviderRequest)(nil),      // 67: rootfence.v1.SetProviderRequest
-	(*RemoveProviderRequest)(nil),   // 68: rootfence.v1.RemoveProviderRequest
-	(*ListProvidersRequest)(nil),    // 69: rootfence.v1.ListProvidersRequest
-	(*SetTrustRequest)(nil),         // 70: rootfence.v1.SetTrustRequest
-	(*RemoveTrustRequest)(nil),      // 71: rootfence.v1.RemoveTrustRequest
-	(*ListTrustsRequest)(nil),       // 72: rootfence.v1.ListTrustsRequest
-	(*GetCallerRequest)(nil),        // 73: rootfence.v1.GetCallerRequest
-	(*ListSignInsRequest)(nil),      // 74: rootfence.v1.ListSignInsRequest
-	(*SetServiceResponse)(nil),      // 75: rootfence.v1.SetServiceResponse
-	(*WebhookChange)(nil),           // 76: rootfence.v1.WebhookChange
-	(*ListWebhooksResponse)(nil),    // 77: rootfence.v1.ListWebhooksResponse
-	(*ProviderChange)(nil),          // 78: rootfence.v1.ProviderChange
-	(*ListProvidersResponse)(nil),   // 79: rootfence.v1.ListProvidersResponse
-	(*TrustChange)(nil),             // 80: rootfence.v1.TrustChange
-	(*ListTrustsResponse)(nil),      // 81: rootfence.v1.ListTrustsResponse
-	(*Caller)(nil),                  // 82: rootfence.v1.Caller
-	(*ListSignInsResponse)(nil),     // 83: rootfence.v1.ListSignInsResponse
+	(*ServiceSuspension)(nil),       // 61: rootfence.v1.ServiceSuspension
+	(*SetServiceRequest)(nil),       // 62: rootfence.v1.SetServiceRequest
+	(*SetWebhookRequest)(nil),       // 63: rootfence.v1.SetWebhookRequest
+	(*RemoveWebhookRequest)(nil),    // 64: rootfence.v1.RemoveWebhookRequest
+	(*ListWebhooksRequest)(nil),     // 65: rootfence.v1.ListWebhooksRequest
+	(*SetProviderRequest)(nil),      // 66: rootfence.v1.SetProviderRequest
+	(*RemoveProviderRequest)(nil),   // 67: rootfence.v1.RemoveProviderRequest
+	(*ListProvidersRequest)(nil),    // 68: rootfence.v1.ListProvidersRequest
+	(*SetTrustRequest)(nil),         // 69: rootfence.v1.SetTrustRequest
+	(*RemoveTrustRequest)(nil),      // 70: rootfence.v1.RemoveTrustRequest
+	(*ListTrustsRequest)(nil),       // 71: rootfence.v1.ListTrustsRequest
+	(*GetCallerRequest)(nil),        // 72: rootfence.v1.GetCallerRequest
+	(*ListSignInsRequest)(nil),      // 73: rootfence.v1.ListSignInsRequest
+	(*SetServiceResponse)(nil),      // 74: rootfence.v1.SetServiceResponse
+	(*WebhookChange)(nil),           // 75: rootfence.v1.WebhookChange
+	(*ListWebhooksResponse)(nil),    // 76: rootfence.v1.ListWebhooksResponse
+	(*ProviderChange)(nil),          // 77: rootfence.v1.ProviderChange
+	(*ListProvidersResponse)(nil),   // 78: rootfence.v1.ListProvidersResponse
+	(*TrustChange)(nil),             // 79: rootfence.v1.TrustChange
+	(*ListTrustsResponse)(nil),      // 80: rootfence.v1.ListTrustsResponse
+	(*Caller)(nil),                  // 81: rootfence.v1.Caller
+	(*ListSignInsResponse)(nil),     // 82: rootfence.v1.ListSignInsResponse
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
@@ -4801,110 +4799,109 @@ var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	14, // 14: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
 	19, // 15: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
 	56, // 16: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
-	61, // 17: rootfence.v1.NodeStatus.unfenced_progress:type_name -> rootfence.v1.UnfencedProgress
-	24, // 18: rootfence.v1.NodeStatus.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	20, // 19: rootfence.v1.ReplicaStatus.last:type_name -> rootfence.v1.LogPosition
-	20, // 20: rootfence.v1.ReplicaStatus.lost:type_name -> rootfence.v1.LogPosition
-	28, // 21: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
-	30, // 22: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
-	27, // 23: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
-	23, // 24: rootfence.v1.Health.scrub:type_name -> rootfence.v1.ScrubHealth
-	24, // 25: rootfence.v1.Health.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	62, // 26: rootfence.v1.Health.suspensions:type_name -> rootfence.v1.ServiceSuspension
-	57, // 27: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
-	58, // 28: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
-	24, // 29: rootfence.v1.RegisterKeysRequest.before:type_name -> rootfence.v1.KeyFingerprints
-	24, // 30: rootfence.v1.RegisterKeysRequest.after:type_name -> rootfence.v1.KeyFingerprints
-	10, // 31: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
-	18, // 32: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
-	19, // 33: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
-	29, // 34: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
-	10, // 35: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
-	10, // 36: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
-	9,  // 37: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
-	11, // 38: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
-	60, // 39: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
-	4,  // 40: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
-	49, // 41: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
-	49, // 42: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
-	25, // 43: rootfence.v1.KeyFingerprints.ListsEntry.value:type_name -> rootfence.v1.KeyListFingerprints
-	2,  // 44: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
-	17, // 45: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
-	21, // 46: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
-	31, // 47: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
-	52, // 48: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
-	15, // 49: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
-	33, // 50: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
-	35, // 51: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
-	36, // 52: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
-	37, // 53: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
-	41, // 54: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
-	39, // 55: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
-	6,  // 56: rootfence.v1.Cluster.SetRepair:input_type -> rootfence.v1.SetRepairRequest
-	38, // 57: rootfence.v1.Cluster.SetLeaderZones:input_type -> rootfence.v1.SetLeaderZonesRequest
-	40, // 58: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
-	26, // 59: rootfence.v1.Cluster.RegisterKeys:input_type -> rootfence.v1.RegisterKeysRequest
-	42, // 60: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
-	44, // 61: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
-	43, // 62: rootfence.v1.Cluster.RemoveService:input_type -> rootfence.v1.RemoveServiceRequest
-	45, // 63: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
-	63, // 64: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
-	50, // 65: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
-	54, // 66: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
-	64, // 67: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
-	65, // 68: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
-	66, // 69: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
-	67, // 70: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
-	68, // 71: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
-	69, // 72: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
-	46, // 73: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
-	0,  // 74: rootfence.v1.Cluster.EndSecrets:input_type -> rootfence.v1.EndSecretsRequest
-	70, // 75: rootfence.v1.Cluster.SetTrust:input_type -> rootfence.v1.SetTrustRequest
-	71, // 76: rootfence.v1.Cluster.RemoveTrust:input_type -> rootfence.v1.RemoveTrustRequest
-	72, // 77: rootfence.v1.Cluster.ListTrusts:input_type -> rootfence.v1.ListTrustsRequest
-	73, // 78: rootfence.v1.Cluster.GetCaller:input_type -> rootfence.v1.GetCallerRequest
-	74, // 79: rootfence.v1.Cluster.ListSignIns:input_type -> rootfence.v1.ListSignInsRequest
-	3,  // 80: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	18, // 81: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	22, // 82: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	32, // 83: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	53, // 84: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	16, // 85: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	34, // 86: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	48, // 87: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	48, // 88: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	48, // 89: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	48, // 90: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	48, // 91: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
-	48, // 92: rootfence.v1.Cluster.SetRepair:output_type -> rootfence.v1.MapChange
-	48, // 93: rootfence.v1.Cluster.SetLeaderZones:output_type -> rootfence.v1.MapChange
-	48, // 94: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
-	48, // 95: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
-	48, // 96: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	48, // 97: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
-	48, // 98: rootfence.v1.Cluster.RemoveService:output_type -> rootfence.v1.MapChange
-	48, // 99: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	75, // 100: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
-	51, // 101: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	51, // 102: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	76, // 103: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
-	76, // 104: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
-	77, // 105: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
-	78, // 106: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
-	78, // 107: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
-	79, // 108: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
-	47, // 109: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
-	1,  // 110: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
-	80, // 111: rootfence.v1.Cluster.SetTrust:output_type -> rootfence.v1.TrustChange
-	80, // 112: rootfence.v1.Cluster.RemoveTrust:output_type -> rootfence.v1.TrustChange
-	81, // 113: rootfence.v1.Cluster.ListTrusts:output_type -> rootfence.v1.ListTrustsResponse
-	82, // 114: rootfence.v1.Cluster.GetCaller:output_type -> rootfence.v1.Caller
-	83, // 115: rootfence.v1.Cluster.ListSignIns:output_type -> rootfence.v1.ListSignInsResponse
-	80, // [80:116] is the sub-list for method output_type
-	44, // [44:80] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	24, // 17: rootfence.v1.NodeStatus.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	20, // 18: rootfence.v1.ReplicaStatus.last:type_name -> rootfence.v1.LogPosition
+	20, // 19: rootfence.v1.ReplicaStatus.lost:type_name -> rootfence.v1.LogPosition
+	28, // 20: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
+	30, // 21: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
+	27, // 22: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
+	23, // 23: rootfence.v1.Health.scrub:type_name -> rootfence.v1.ScrubHealth
+	24, // 24: rootfence.v1.Health.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	61, // 25: rootfence.v1.Health.suspensions:type_name -> rootfence.v1.ServiceSuspension
+	57, // 26: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
+	58, // 27: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
+	24, // 28: rootfence.v1.RegisterKeysRequest.before:type_name -> rootfence.v1.KeyFingerprints
+	24, // 29: rootfence.v1.RegisterKeysRequest.after:type_name -> rootfence.v1.KeyFingerprints
+	10, // 30: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
+	18, // 31: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
+	19, // 32: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
+	29, // 33: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
+	10, // 34: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
+	10, // 35: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
+	9,  // 36: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
+	11, // 37: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
+	60, // 38: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
+	4,  // 39: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
+	49, // 40: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
+	49, // 41: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
+	25, // 42: rootfence.v1.KeyFingerprints.ListsEntry.value:type_name -> rootfence.v1.KeyListFingerprints
+	2,  // 43: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
+	17, // 44: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
+	21, // 45: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
+	31, // 46: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
+	52, // 47: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
+	15, // 48: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
+	33, // 49: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
+	35, // 50: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
+	36, // 51: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
+	37, // 52: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
+	41, // 53: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
+	39, // 54: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
+	6,  // 55: rootfence.v1.Cluster.SetRepair:input_type -> rootfence.v1.SetRepairRequest
+	38, // 56: rootfence.v1.Cluster.SetLeaderZones:input_type -> rootfence.v1.SetLeaderZonesRequest
+	40, // 57: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
+	26, // 58: rootfence.v1.Cluster.RegisterKeys:input_type -> rootfence.v1.RegisterKeysRequest
+	42, // 59: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
+	44, // 60: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
+	43, // 61: rootfence.v1.Cluster.RemoveService:input_type -> rootfence.v1.RemoveServiceRequest
+	45, // 62: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
+	62, // 63: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
+	50, // 64: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
+	54, // 65: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
+	63, // 66: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
+	64, // 67: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
+	65, // 68: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
+	66, // 69: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
+	67, // 70: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
+	68, // 71: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
+	46, // 72: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
+	0,  // 73: rootfence.v1.Cluster.EndSecrets:input_type -> rootfence.v1.EndSecretsRequest
+	69, // 74: rootfence.v1.Cluster.SetTrust:input_type -> rootfence.v1.SetTrustRequest
+	70, // 75: rootfence.v1.Cluster.RemoveTrust:input_type -> rootfence.v1.RemoveTrustRequest
+	71, // 76: rootfence.v1.Cluster.ListTrusts:input_type -> rootfence.v1.ListTrustsRequest
+	72, // 77: rootfence.v1.Cluster.GetCaller:input_type -> rootfence.v1.GetCallerRequest
+	73, // 78: rootfence.v1.Cluster.ListSignIns:input_type -> rootfence.v1.ListSignInsRequest
+	3,  // 79: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	18, // 80: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	22, // 81: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	32, // 82: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	53, // 83: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	16, // 84: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	34, // 85: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	48, // 86: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	48, // 87: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	48, // 88: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	48, // 89: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	48, // 90: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	48, // 91: rootfence.v1.Cluster.SetRepair:output_type -> rootfence.v1.MapChange
+	48, // 92: rootfence.v1.Cluster.SetLeaderZones:output_type -> rootfence.v1.MapChange
+	48, // 93: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	48, // 94: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
+	48, // 95: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	48, // 96: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
+	48, // 97: rootfence.v1.Cluster.RemoveService:output_type -> rootfence.v1.MapChange
+	48, // 98: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	74, // 99: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
+	51, // 100: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	51, // 101: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	75, // 102: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
+	75, // 103: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
+	76, // 104: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
+	77, // 105: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
+	77, // 106: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
+	78, // 107: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
+	47, // 108: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
+	1,  // 109: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
+	79, // 110: rootfence.v1.Cluster.SetTrust:output_type -> rootfence.v1.TrustChange
+	79, // 111: rootfence.v1.Cluster.RemoveTrust:output_type -> rootfence.v1.TrustChange
+	80, // 112: rootfence.v1.Cluster.ListTrusts:output_type -> rootfence.v1.ListTrustsResponse
+	81, // 113: rootfence.v1.Cluster.GetCaller:output_type -> rootfence.v1.Caller
+	82, // 114: rootfence.v1.Cluster.ListSignIns:output_type -> rootfence.v1.ListSignInsResponse
+	79, // [79:115] is the sub-list for method output_type
+	43, // [43:79] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_cluster_proto_init() }

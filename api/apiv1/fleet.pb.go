@@ -189,7 +189,7 @@ func (x *ResumeServicesRequest) GetSuspension() uint64 {
 	return 0
 }
 
-// It needs attempt_ids, lost_at or all_lost. Repeating it changes nothing.
+// It needs attempt_ids, lost_at, all_lost or unfenced_at. Repeating it changes nothing.
 type ConfirmEndedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of abandoned permits. They are the targets of the audit log's "abandon" events.
@@ -198,7 +198,9 @@ type ConfirmEndedRequest struct {
 	LostAt  []string `protobuf:"bytes,2,rep,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
 	AllLost bool     `protobuf:"varint,3,opt,name=all_lost,json=allLost,proto3" json:"all_lost,omitempty"`
 	// Required. It says how you know, for the audit log.
-	Note          string `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
+	Note string `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
+	// From cluster version 8: every request without a token that has passed at these services. Observe mode must be off.
+	UnfencedAt    []string `protobuf:"bytes,5,rep,name=unfenced_at,json=unfencedAt,proto3" json:"unfenced_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +261,13 @@ func (x *ConfirmEndedRequest) GetNote() string {
 		return x.Note
 	}
 	return ""
+}
+
+func (x *ConfirmEndedRequest) GetUnfencedAt() []string {
+	if x != nil {
+		return x.UnfencedAt
+	}
+	return nil
 }
 
 type ConfirmEndedResponse struct {
@@ -387,17 +396,19 @@ type ServiceSuspension struct {
 	Reason      string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	SuspendedAt string                 `protobuf:"bytes,5,opt,name=suspended_at,json=suspendedAt,proto3" json:"suspended_at,omitempty"`
 	// "pending": some partition may still admit new effects.
-	// "draining": nothing new is admitted, but the effects of open permits or requests without a token may still land.
-	// "forced": no permit is open, but an abandoned permit's call or a lost cluster's may still land. See ConfirmEnded.
+	// "draining": nothing new is admitted, but the effects of open permits may still land.
+	// "forced": no permit is open, but an abandoned permit's call, a lost cluster's, or a request without a token
+	// may still land. See ConfirmEnded.
 	// "acknowledged": nothing can commit.
 	State string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	// The first few partitions that it waits for. Their steps are "fence", "permit", "abandoned" and "lost".
-	// The step "unfenced" names only a service, whose requests without a token may not have ended.
+	// The step "unfenced" names only a service, which is among those in observed.
 	WaitingOn   []*commonv1.Wait `protobuf:"bytes,7,rep,name=waiting_on,json=waitingOn,proto3" json:"waiting_on,omitempty"`
 	OpenPermits uint32           `protobuf:"varint,8,opt,name=open_permits,json=openPermits,proto3" json:"open_permits,omitempty"`
 	// Those whose calls nobody has confirmed to have ended.
 	AbandonedPermits uint32 `protobuf:"varint,9,opt,name=abandoned_permits,json=abandonedPermits,proto3" json:"abandoned_permits,omitempty"`
-	// Its services that are in observe mode. A request without a token that has passed there may still land.
+	// Its services at which a request without a token may still land: those that are in observe mode, or have been
+	// and lack the word of ConfirmEnded.
 	Observed []string `protobuf:"bytes,10,rep,name=observed,proto3" json:"observed,omitempty"`
 	// A later suspension has a higher number. It is 0 until the cluster has version 7.
 	Number        uint64 `protobuf:"varint,700,opt,name=number,proto3" json:"number,omitempty"`
@@ -600,13 +611,15 @@ const file_rootfence_v1_fleet_proto_rawDesc = "" +
 	"suspension\x18\xbc\x05 \x01(\x04R\n" +
 	"suspensionB\n" +
 	"\n" +
-	"\b_wait_ms\"~\n" +
+	"\b_wait_ms\"\x9f\x01\n" +
 	"\x13ConfirmEndedRequest\x12\x1f\n" +
 	"\vattempt_ids\x18\x01 \x03(\tR\n" +
 	"attemptIds\x12\x17\n" +
 	"\alost_at\x18\x02 \x03(\tR\x06lostAt\x12\x19\n" +
 	"\ball_lost\x18\x03 \x01(\bR\aallLost\x12\x12\n" +
-	"\x04note\x18\x04 \x01(\tR\x04note\"\x16\n" +
+	"\x04note\x18\x04 \x01(\tR\x04note\x12\x1f\n" +
+	"\vunfenced_at\x18\x05 \x03(\tR\n" +
+	"unfencedAt\"\x16\n" +
 	"\x14ConfirmEndedResponse\"\x1f\n" +
 	"\x1dListServiceSuspensionsRequest\"W\n" +
 	"\x12ServiceSuspensions\x12A\n" +

@@ -1305,89 +1305,13 @@ func (x *NoteSecretsResponse) GetReleasedTokens() [][]byte {
 	return nil
 }
 
-// How far one process has come with its requests without a token, which it numbers from 1.
-// A suspension of the service waits until those that passed have ended.
-type UnfencedProgress struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A random name, which no other process uses.
-	Sender string `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	// The highest number that has passed, or asks to.
-	Passed uint64 `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
-	// Every request up to this number has ended.
-	Ended uint64 `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
-	// In a node's status only.
-	Service       string `protobuf:"bytes,4,opt,name=service,proto3" json:"service,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *UnfencedProgress) Reset() {
-	*x = UnfencedProgress{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *UnfencedProgress) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*UnfencedProgress) ProtoMessage() {}
-
-func (x *UnfencedProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use UnfencedProgress.ProtoReflect.Descriptor instead.
-func (*UnfencedProgress) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *UnfencedProgress) GetSender() string {
-	if x != nil {
-		return x.Sender
-	}
-	return ""
-}
-
-func (x *UnfencedProgress) GetPassed() uint64 {
-	if x != nil {
-		return x.Passed
-	}
-	return 0
-}
-
-func (x *UnfencedProgress) GetEnded() uint64 {
-	if x != nil {
-		return x.Ended
-	}
-	return 0
-}
-
-func (x *UnfencedProgress) GetService() string {
-	if x != nil {
-		return x.Service
-	}
-	return ""
-}
-
 type PassUnfencedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The request has been counted already.
 	Again bool `protobuf:"varint,1,opt,name=again,proto3" json:"again,omitempty"`
 	// If set, it is checked against the service's allowed calls, as that of an Admit is.
 	Call string `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
-	// The node remembers it if the request passes.
-	Progress *UnfencedProgress `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
-	// No request asks to pass. The node remembers the progress, also during a suspension.
+	// No request asks to pass, and the node does nothing. Only the proxies and gateways of release 0.7.0 set it.
 	OnlyReports   bool `protobuf:"varint,4,opt,name=only_reports,json=onlyReports,proto3" json:"only_reports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1395,7 +1319,7 @@ type PassUnfencedRequest struct {
 
 func (x *PassUnfencedRequest) Reset() {
 	*x = PassUnfencedRequest{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[18]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1331,7 @@ func (x *PassUnfencedRequest) String() string {
 func (*PassUnfencedRequest) ProtoMessage() {}
 
 func (x *PassUnfencedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[18]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1344,7 @@ func (x *PassUnfencedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassUnfencedRequest.ProtoReflect.Descriptor instead.
 func (*PassUnfencedRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{18}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PassUnfencedRequest) GetAgain() bool {
@@ -1435,13 +1359,6 @@ func (x *PassUnfencedRequest) GetCall() string {
 		return x.Call
 	}
 	return ""
-}
-
-func (x *PassUnfencedRequest) GetProgress() *UnfencedProgress {
-	if x != nil {
-		return x.Progress
-	}
-	return nil
 }
 
 func (x *PassUnfencedRequest) GetOnlyReports() bool {
@@ -1464,7 +1381,7 @@ type PassUnfencedResponse struct {
 
 func (x *PassUnfencedResponse) Reset() {
 	*x = PassUnfencedResponse{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[19]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1393,7 @@ func (x *PassUnfencedResponse) String() string {
 func (*PassUnfencedResponse) ProtoMessage() {}
 
 func (x *PassUnfencedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[19]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1406,7 @@ func (x *PassUnfencedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassUnfencedResponse.ProtoReflect.Descriptor instead.
 func (*PassUnfencedResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{19}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PassUnfencedResponse) GetPass() bool {
@@ -1527,7 +1444,7 @@ type SinkCall struct {
 
 func (x *SinkCall) Reset() {
 	*x = SinkCall{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[20]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1456,7 @@ func (x *SinkCall) String() string {
 func (*SinkCall) ProtoMessage() {}
 
 func (x *SinkCall) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[20]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1469,7 @@ func (x *SinkCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkCall.ProtoReflect.Descriptor instead.
 func (*SinkCall) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{20}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SinkCall) GetId() uint64 {
@@ -1600,7 +1517,7 @@ type SinkBatch struct {
 
 func (x *SinkBatch) Reset() {
 	*x = SinkBatch{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[21]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1529,7 @@ func (x *SinkBatch) String() string {
 func (*SinkBatch) ProtoMessage() {}
 
 func (x *SinkBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[21]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1542,7 @@ func (x *SinkBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkBatch.ProtoReflect.Descriptor instead.
 func (*SinkBatch) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{21}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SinkBatch) GetService() string {
@@ -1660,7 +1577,7 @@ type SinkAnswer struct {
 
 func (x *SinkAnswer) Reset() {
 	*x = SinkAnswer{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[22]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1589,7 @@ func (x *SinkAnswer) String() string {
 func (*SinkAnswer) ProtoMessage() {}
 
 func (x *SinkAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[22]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1602,7 @@ func (x *SinkAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkAnswer.ProtoReflect.Descriptor instead.
 func (*SinkAnswer) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{22}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SinkAnswer) GetId() uint64 {
@@ -1762,7 +1679,7 @@ type SinkAnswers struct {
 
 func (x *SinkAnswers) Reset() {
 	*x = SinkAnswers{}
-	mi := &file_rootfence_v1_sink_proto_msgTypes[23]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1691,7 @@ func (x *SinkAnswers) String() string {
 func (*SinkAnswers) ProtoMessage() {}
 
 func (x *SinkAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_sink_proto_msgTypes[23]
+	mi := &file_rootfence_v1_sink_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1704,7 @@ func (x *SinkAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkAnswers.ProtoReflect.Descriptor instead.
 func (*SinkAnswers) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_v1_sink_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SinkAnswers) GetAnswers() []*SinkAnswer {
@@ -1907,17 +1824,11 @@ const file_rootfence_v1_sink_proto_rawDesc = "" +
 	"\x13siblings_are_traced\x18\v \x01(\bR\x11siblingsAreTraced\x120\n" +
 	"\x14siblings_have_tokens\x18\f \x01(\bR\x12siblingsHaveTokens\x12'\n" +
 	"\x0freleased_tokens\x18\r \x03(\fR\x0ereleasedTokensJ\x04\b\t\x10\n" +
-	"\"r\n" +
-	"\x10UnfencedProgress\x12\x16\n" +
-	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x16\n" +
-	"\x06passed\x18\x02 \x01(\x04R\x06passed\x12\x14\n" +
-	"\x05ended\x18\x03 \x01(\x04R\x05ended\x12\x18\n" +
-	"\aservice\x18\x04 \x01(\tR\aservice\"\x9e\x01\n" +
+	"\"h\n" +
 	"\x13PassUnfencedRequest\x12\x14\n" +
 	"\x05again\x18\x01 \x01(\bR\x05again\x12\x12\n" +
-	"\x04call\x18\x02 \x01(\tR\x04call\x12:\n" +
-	"\bprogress\x18\x03 \x01(\v2\x1e.rootfence.v1.UnfencedProgressR\bprogress\x12!\n" +
-	"\fonly_reports\x18\x04 \x01(\bR\vonlyReports\"\x84\x01\n" +
+	"\x04call\x18\x02 \x01(\tR\x04call\x12!\n" +
+	"\fonly_reports\x18\x04 \x01(\bR\vonlyReportsJ\x04\b\x03\x10\x04\"\x84\x01\n" +
 	"\x14PassUnfencedResponse\x12\x12\n" +
 	"\x04pass\x18\x01 \x01(\bR\x04pass\x12\x18\n" +
 	"\alimited\x18\x02 \x01(\bR\alimited\x12>\n" +
@@ -1973,7 +1884,7 @@ func file_rootfence_v1_sink_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_sink_proto_rawDescData
 }
 
-var file_rootfence_v1_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_rootfence_v1_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_rootfence_v1_sink_proto_goTypes = []any{
 	(*CommitRequest)(nil),                // 0: rootfence.v1.CommitRequest
 	(*CommitResponse)(nil),               // 1: rootfence.v1.CommitResponse
@@ -1992,67 +1903,65 @@ var file_rootfence_v1_sink_proto_goTypes = []any{
 	(*TokenTrace)(nil),                   // 14: rootfence.v1.TokenTrace
 	(*SiblingToken)(nil),                 // 15: rootfence.v1.SiblingToken
 	(*NoteSecretsResponse)(nil),          // 16: rootfence.v1.NoteSecretsResponse
-	(*UnfencedProgress)(nil),             // 17: rootfence.v1.UnfencedProgress
-	(*PassUnfencedRequest)(nil),          // 18: rootfence.v1.PassUnfencedRequest
-	(*PassUnfencedResponse)(nil),         // 19: rootfence.v1.PassUnfencedResponse
-	(*SinkCall)(nil),                     // 20: rootfence.v1.SinkCall
-	(*SinkBatch)(nil),                    // 21: rootfence.v1.SinkBatch
-	(*SinkAnswer)(nil),                   // 22: rootfence.v1.SinkAnswer
-	(*SinkAnswers)(nil),                  // 23: rootfence.v1.SinkAnswers
-	nil,                                  // 24: rootfence.v1.SinkAnswers.LeadersEntry
-	(*commonv1.Receipt)(nil),             // 25: rootfence.v1.Receipt
-	(*commonv1.Declarations)(nil),        // 26: rootfence.v1.Declarations
-	(*commonv1.Error)(nil),               // 27: rootfence.v1.Error
-	(*commonv1.ListPermitsRequest)(nil),  // 28: rootfence.v1.ListPermitsRequest
-	(*commonv1.ListPermitsResponse)(nil), // 29: rootfence.v1.ListPermitsResponse
+	(*PassUnfencedRequest)(nil),          // 17: rootfence.v1.PassUnfencedRequest
+	(*PassUnfencedResponse)(nil),         // 18: rootfence.v1.PassUnfencedResponse
+	(*SinkCall)(nil),                     // 19: rootfence.v1.SinkCall
+	(*SinkBatch)(nil),                    // 20: rootfence.v1.SinkBatch
+	(*SinkAnswer)(nil),                   // 21: rootfence.v1.SinkAnswer
+	(*SinkAnswers)(nil),                  // 22: rootfence.v1.SinkAnswers
+	nil,                                  // 23: rootfence.v1.SinkAnswers.LeadersEntry
+	(*commonv1.Receipt)(nil),             // 24: rootfence.v1.Receipt
+	(*commonv1.Declarations)(nil),        // 25: rootfence.v1.Declarations
+	(*commonv1.Error)(nil),               // 26: rootfence.v1.Error
+	(*commonv1.ListPermitsRequest)(nil),  // 27: rootfence.v1.ListPermitsRequest
+	(*commonv1.ListPermitsResponse)(nil), // 28: rootfence.v1.ListPermitsResponse
 }
 var file_rootfence_v1_sink_proto_depIdxs = []int32{
-	25, // 0: rootfence.v1.CommitResponse.receipt:type_name -> rootfence.v1.Receipt
-	25, // 1: rootfence.v1.AdmitResponse.receipt:type_name -> rootfence.v1.Receipt
-	26, // 2: rootfence.v1.AdmitResponse.declarations:type_name -> rootfence.v1.Declarations
-	25, // 3: rootfence.v1.SettleResponse.receipt:type_name -> rootfence.v1.Receipt
-	26, // 4: rootfence.v1.NoteToolServerResponse.declarations:type_name -> rootfence.v1.Declarations
+	24, // 0: rootfence.v1.CommitResponse.receipt:type_name -> rootfence.v1.Receipt
+	24, // 1: rootfence.v1.AdmitResponse.receipt:type_name -> rootfence.v1.Receipt
+	25, // 2: rootfence.v1.AdmitResponse.declarations:type_name -> rootfence.v1.Declarations
+	24, // 3: rootfence.v1.SettleResponse.receipt:type_name -> rootfence.v1.Receipt
+	25, // 4: rootfence.v1.NoteToolServerResponse.declarations:type_name -> rootfence.v1.Declarations
 	13, // 5: rootfence.v1.NoteSecretsRequest.access_tokens:type_name -> rootfence.v1.AccessTokens
 	14, // 6: rootfence.v1.AccessTokens.trace:type_name -> rootfence.v1.TokenTrace
 	14, // 7: rootfence.v1.SiblingToken.trace:type_name -> rootfence.v1.TokenTrace
 	15, // 8: rootfence.v1.NoteSecretsResponse.sibling_tokens:type_name -> rootfence.v1.SiblingToken
-	17, // 9: rootfence.v1.PassUnfencedRequest.progress:type_name -> rootfence.v1.UnfencedProgress
-	26, // 10: rootfence.v1.PassUnfencedResponse.declarations:type_name -> rootfence.v1.Declarations
-	0,  // 11: rootfence.v1.SinkCall.commit:type_name -> rootfence.v1.CommitRequest
-	2,  // 12: rootfence.v1.SinkCall.admit:type_name -> rootfence.v1.AdmitRequest
-	4,  // 13: rootfence.v1.SinkCall.check:type_name -> rootfence.v1.CheckPermitRequest
-	6,  // 14: rootfence.v1.SinkCall.settle:type_name -> rootfence.v1.SettleRequest
-	20, // 15: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
-	27, // 16: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
-	25, // 17: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
-	26, // 18: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
-	22, // 19: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
-	24, // 20: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
-	0,  // 21: rootfence.v1.Sink.Commit:input_type -> rootfence.v1.CommitRequest
-	2,  // 22: rootfence.v1.Sink.Admit:input_type -> rootfence.v1.AdmitRequest
-	4,  // 23: rootfence.v1.Sink.CheckPermit:input_type -> rootfence.v1.CheckPermitRequest
-	6,  // 24: rootfence.v1.Sink.Settle:input_type -> rootfence.v1.SettleRequest
-	28, // 25: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
-	18, // 26: rootfence.v1.Sink.PassUnfenced:input_type -> rootfence.v1.PassUnfencedRequest
-	8,  // 27: rootfence.v1.Sink.OpenToken:input_type -> rootfence.v1.OpenTokenRequest
-	10, // 28: rootfence.v1.Sink.NoteToolServer:input_type -> rootfence.v1.NoteToolServerRequest
-	12, // 29: rootfence.v1.Sink.NoteSecrets:input_type -> rootfence.v1.NoteSecretsRequest
-	21, // 30: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
-	1,  // 31: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
-	3,  // 32: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
-	5,  // 33: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
-	7,  // 34: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
-	29, // 35: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
-	19, // 36: rootfence.v1.Sink.PassUnfenced:output_type -> rootfence.v1.PassUnfencedResponse
-	9,  // 37: rootfence.v1.Sink.OpenToken:output_type -> rootfence.v1.OpenTokenResponse
-	11, // 38: rootfence.v1.Sink.NoteToolServer:output_type -> rootfence.v1.NoteToolServerResponse
-	16, // 39: rootfence.v1.Sink.NoteSecrets:output_type -> rootfence.v1.NoteSecretsResponse
-	23, // 40: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
-	31, // [31:41] is the sub-list for method output_type
-	21, // [21:31] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	25, // 9: rootfence.v1.PassUnfencedResponse.declarations:type_name -> rootfence.v1.Declarations
+	0,  // 10: rootfence.v1.SinkCall.commit:type_name -> rootfence.v1.CommitRequest
+	2,  // 11: rootfence.v1.SinkCall.admit:type_name -> rootfence.v1.AdmitRequest
+	4,  // 12: rootfence.v1.SinkCall.check:type_name -> rootfence.v1.CheckPermitRequest
+	6,  // 13: rootfence.v1.SinkCall.settle:type_name -> rootfence.v1.SettleRequest
+	19, // 14: rootfence.v1.SinkBatch.calls:type_name -> rootfence.v1.SinkCall
+	26, // 15: rootfence.v1.SinkAnswer.error:type_name -> rootfence.v1.Error
+	24, // 16: rootfence.v1.SinkAnswer.receipt:type_name -> rootfence.v1.Receipt
+	25, // 17: rootfence.v1.SinkAnswer.declarations:type_name -> rootfence.v1.Declarations
+	21, // 18: rootfence.v1.SinkAnswers.answers:type_name -> rootfence.v1.SinkAnswer
+	23, // 19: rootfence.v1.SinkAnswers.leaders:type_name -> rootfence.v1.SinkAnswers.LeadersEntry
+	0,  // 20: rootfence.v1.Sink.Commit:input_type -> rootfence.v1.CommitRequest
+	2,  // 21: rootfence.v1.Sink.Admit:input_type -> rootfence.v1.AdmitRequest
+	4,  // 22: rootfence.v1.Sink.CheckPermit:input_type -> rootfence.v1.CheckPermitRequest
+	6,  // 23: rootfence.v1.Sink.Settle:input_type -> rootfence.v1.SettleRequest
+	27, // 24: rootfence.v1.Sink.ListPermits:input_type -> rootfence.v1.ListPermitsRequest
+	17, // 25: rootfence.v1.Sink.PassUnfenced:input_type -> rootfence.v1.PassUnfencedRequest
+	8,  // 26: rootfence.v1.Sink.OpenToken:input_type -> rootfence.v1.OpenTokenRequest
+	10, // 27: rootfence.v1.Sink.NoteToolServer:input_type -> rootfence.v1.NoteToolServerRequest
+	12, // 28: rootfence.v1.Sink.NoteSecrets:input_type -> rootfence.v1.NoteSecretsRequest
+	20, // 29: rootfence.v1.Sink.Stream:input_type -> rootfence.v1.SinkBatch
+	1,  // 30: rootfence.v1.Sink.Commit:output_type -> rootfence.v1.CommitResponse
+	3,  // 31: rootfence.v1.Sink.Admit:output_type -> rootfence.v1.AdmitResponse
+	5,  // 32: rootfence.v1.Sink.CheckPermit:output_type -> rootfence.v1.CheckPermitResponse
+	7,  // 33: rootfence.v1.Sink.Settle:output_type -> rootfence.v1.SettleResponse
+	28, // 34: rootfence.v1.Sink.ListPermits:output_type -> rootfence.v1.ListPermitsResponse
+	18, // 35: rootfence.v1.Sink.PassUnfenced:output_type -> rootfence.v1.PassUnfencedResponse
+	9,  // 36: rootfence.v1.Sink.OpenToken:output_type -> rootfence.v1.OpenTokenResponse
+	11, // 37: rootfence.v1.Sink.NoteToolServer:output_type -> rootfence.v1.NoteToolServerResponse
+	16, // 38: rootfence.v1.Sink.NoteSecrets:output_type -> rootfence.v1.NoteSecretsResponse
+	22, // 39: rootfence.v1.Sink.Stream:output_type -> rootfence.v1.SinkAnswers
+	30, // [30:40] is the sub-list for method output_type
+	20, // [20:30] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_sink_proto_init() }
@@ -2066,7 +1975,7 @@ func file_rootfence_v1_sink_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_sink_proto_rawDesc), len(file_rootfence_v1_sink_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -72,7 +72,7 @@ func (b confirmedBody) Read(p []byte) (int, error) {
 }
 
 // RoundTrip bounds the time from the request's last byte until the answer begins. The answer to a write
-// has that time again, and then lasts only while such requests pass, since a suspension waits for its end.
+// has that time again, and then lasts only while such requests pass, since the API may act for as long as it answers.
 // The request's context must end with its handler.
 func (u *passing) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
@@ -102,10 +102,7 @@ func (u *passing) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A stream of events may never end.
-	if u.isRead {
-		u.passage.Ended()
-	} else {
+	if !u.isRead {
 		late := time.AfterFunc(u.timeout, func() { cancel(u.passage.AwaitRefusal(ctx)) })
 		context.AfterFunc(ctx, func() { late.Stop() })
 	}

@@ -51,6 +51,10 @@ Exit status: 0 if it is done; 3 if the change waits for a node, and goes on by i
 			err = output.print(command, reply, func(w io.Writer) error {
 				say(w, observeStates[reply.State], args[0])
 				say(w, "Requests without a token that have passed, since each node started: %d.", reply.Requests)
+				if reply.State == "off" && reply.MayStillLand {
+					say(w, "Those that passed may still land, so a suspension of %s is forced until you run "+
+						"`rootfence permit confirm-ended --unfenced-at %s`.", args[0], args[0])
+				}
 				if len(reply.Unconfirmed) > 0 {
 					say(w, "No answer from %s.", strings.Join(reply.Unconfirmed, ", "))
 				}

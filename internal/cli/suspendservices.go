@@ -58,10 +58,6 @@ func (f *pauseFlags) suspendServices(command *cobra.Command, ids []string, why s
 	return f.output.print(command, done, func(w io.Writer) error {
 		for _, s := range done.Suspensions {
 			say(w, "Suspended %s. No root can commit there until the resume.", cmp.Or(s.Service, topology.AllServices))
-			if len(s.Observed) > 0 {
-				say(w, "In observe mode: %s. Requests without a token are refused too, "+
-					"but one that had passed may still land.", strings.Join(s.Observed, ", "))
-			}
 		}
 		return nil
 	})

@@ -736,17 +736,14 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [`service add --shared` cannot be given up half way](proxy/half-added-service-stays.md) | open |
 | [A plain 201 with a `Location` holds its revoke](proxy/location-of-no-job-holds-revoke.md) | open |
 | [Two siblings get one payment, and the certificate counts two](proxy/siblings-share-one-payment.md) | open |
-| [A request without a token lands after a suspension if its node stays silent](proxy/silent-proxy-escapes-suspension.md) | open |
 | [A sibling's repeat of a redirected request pays again after an upgrade from 0.5.0](proxy/upgrade-changes-redirected-upstream-key.md) | open |
 | [An attempt that a node of 0.4.0 left open holds its revoke after the upgrade](proxy/upgraded-follower-never-voids.md) | open |
 | [`service set --job-never` panicked an authority of 0.4.0, which could not restart](proxy/job-never-crashes-old-authority.md) | fixed in part |
 | [Allowing a header that was left out changed keys](proxy/left-out-header-allowed-pays-twice.md) | fixed in part |
 | [An edge that started while its predecessor drained never had its lock](proxy/quick-restart-leaves-edge-no-lock.md) | fixed in part |
 | [Following a 303 could give `KEY_REUSED`](proxy/redirect-key-reused.md) | fixed in part |
-| [A request without a token was sent after observe mode had ended](proxy/request-outwaits-observe-mode.md) | fixed in part |
 | [A retry after a followed 307 got `KEY_REUSED`](proxy/retry-after-307-gets-422.md) | fixed in part |
 | [A retry after a 307 that led to a job never got its answer](proxy/retry-after-307-to-a-job-never-replays.md) | fixed in part |
-| [A request without a token landed after its service's suspension had succeeded](proxy/unfenced-call-outlasts-suspension.md) | fixed in part |
 | [Allowing a tenant's header made two tenants' payments one](proxy/allowed-tenant-header-merges-payments.md) | fixed |
 | [A second boundary took an override past the check](proxy/boundary-decoy-passes-override.md) | fixed |
 | [A retry through a 307 with brackets got 422 from Python's clients](proxy/bracket-in-hop-gets-422.md) | fixed |
@@ -829,6 +826,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A repeated 307 said `not_processed` of a key that had taken effect](proxy/repeated-307-says-not-processed.md) | fixed |
 | [Withdrawing the job flags let a resolver end a running job](proxy/replaced-settings-end-running-job.md) | fixed |
 | [A node that had just started answered replays with STALE_VIEW](proxy/replay-at-a-starting-node.md) | fixed |
+| [A request without a token was sent after observe mode had ended](proxy/request-outwaits-observe-mode.md) | fixed |
 | [A resolver's `committed` ended a job that was still running](proxy/resolver-202-ends-running-job.md) | fixed |
 | [A resolver is asked about another path than the request had, and the certificate can then miss an effect](proxy/resolver-gets-blotted-operation.md) | fixed |
 | [A resolver's `failed` voids a write that the API had accepted with a 202](proxy/resolver-voids-accepted-job.md) | fixed |
@@ -836,6 +834,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A retry was led to a location that had not taken its key](proxy/retry-after-changing-307-gets-422.md) | fixed |
 | [A running job was `committed` at one 400](proxy/running-job-ends-at-a-400.md) | fixed |
 | [Scopes saw another path than the API did](proxy/scope-matches-another-path.md) | fixed |
+| [A request without a token lands after a suspension if its node stays silent](proxy/silent-proxy-escapes-suspension.md) | fixed |
 | [The alias for the base with a slash passed a scope](proxy/slash-path-passes-the-scope.md) | fixed |
 | [A slow answer with a length had no receipt](proxy/slow-answer-has-no-receipt.md) | fixed |
 | [A slow read was cut off while its agent retried it](proxy/slow-read-is-cut-off-while-its-agent-retries.md) | fixed |
@@ -846,6 +845,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [One stream of events held a suspension for good](proxy/subscription-holds-suspension.md) | fixed |
 | [A suspension made a slow read's key answer 424 for good](proxy/suspension-loses-reads-answer.md) | fixed |
 | [A trailing slash widened a scope](proxy/trailing-slash-widens-scope.md) | fixed |
+| [A request without a token landed after its service's suspension had succeeded](proxy/unfenced-call-outlasts-suspension.md) | fixed |
 | [A stream that answers a POST without a token holds a suspension without end](proxy/unfenced-post-stream-holds-suspension.md) | fixed |
 | [An upload without a token landed after a suspension](proxy/unfenced-upload-outlasts-suspension.md) | fixed |
 | [An answer whose charset is in no registry was withheld](proxy/unknown-charset-loses-answer.md) | fixed |

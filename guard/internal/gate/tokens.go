@@ -3,7 +3,6 @@ package gate
 import (
 	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -34,15 +33,8 @@ func (g *Gate) Pass(
 	}
 	defer g.leave(Nobody, int64(size))
 	p := &Passage{guard: g.guard, refusal: refusal, askedAt: time.Now()}
-	progress := g.underWay.begin()
-	p.Ended = sync.OnceFunc(func() { g.underWay.end(progress.Passed) })
-	defer p.Ended()
-	answer, err := g.guard.PassNumberedCall(ctx, call, progress)
-	pass := answer.GetPass()
-	if pass || reason.Of(err) == reason.Unavailable || ctx.Err() != nil { // A yes may have been lost.
-		g.underWay.follow(progress.Passed)
-	}
-	if err != nil || !pass {
+	answer, err := g.guard.AskToPass(ctx, call)
+	if err != nil || !answer.GetPass() {
 		return cmp.Or(err, refusal)
 	}
 	if err := p.Confirm(ctx); err != nil {
@@ -63,8 +55,6 @@ type Passage struct {
 	Limited bool
 	// Declarations are the service's if they say that the call has no effects, and otherwise nil.
 	Declarations *apiv1.Declarations
-	// Ended says that the request can have no more effect. A suspension otherwise waits until Pass returns.
-	Ended func()
 
 	guard   *guard.Guard
 	refusal error

@@ -60,8 +60,6 @@ type snapshot struct {
 	// since is when this node learnt it, and removed when it learnt of each node's removal.
 	since   time.Time
 	removed map[string]time.Time
-	// suspendedSince is when it learnt that the state's suspended services are so.
-	suspendedSince time.Time
 }
 
 func (c *Cache) index(state *pb.ControlState) (*snapshot, error) {
@@ -87,7 +85,7 @@ func (c *Cache) index(state *pb.ControlState) (*snapshot, error) {
 	now, earlier := time.Now(), c.snapshot.Load()
 	return &snapshot{
 		state: state, topology: m, keys: access.Index(state.Keys), ownEdges: access.FindOwnEdges(state.Keys),
-		since: now, removed: removals(state, earlier, now), suspendedSince: suspendedSince(state, earlier, now),
+		since: now, removed: removals(state, earlier, now),
 	}, nil
 }
 

@@ -48,21 +48,6 @@ func (c *Cache) Declarations(service string) *apiv1.Declarations {
 // OlderLeasesEnd returns a time after which no node has a lease on a state that is older than this node's.
 func (c *Cache) OlderLeasesEnd() time.Time { return c.snapshot.Load().since.Add(leaseWait) }
 
-// UnsuspendedLeasesEnd returns a time after which no node has a lease from before the present suspensions of services.
-func (c *Cache) UnsuspendedLeasesEnd() time.Time {
-	return c.snapshot.Load().suspendedSince.Add(leaseWait)
-}
-
-// suspendedSince is now, unless the same services have been suspended since the earlier snapshot, which may be nil.
-func suspendedSince(state *pb.ControlState, earlier *snapshot, now time.Time) time.Time {
-	step := state.Suspensions.GetSameSinceStep()
-	if earlier == nil || step == 0 || step != earlier.state.Suspensions.GetSameSinceStep() ||
-		!isSameScope(state.Map.Suspended, earlier.state.Map.Suspended) {
-		return now
-	}
-	return earlier.suspendedSince
-}
-
 // JustRemoved names the nodes that hear no more news, and may still have a lease from before their removal.
 func (c *Cache) JustRemoved() (names []string) {
 	for name, since := range c.snapshot.Load().removed {

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"strings"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -24,6 +26,38 @@ var phaseAfter = map[pb.ObservationPhase]pb.ObservationPhase{ObserveStarting: Ob
 // FindObservation returns the service's last period, or nil if it was never observed.
 func FindObservation(state *pb.ControlState, service string) *pb.Observation {
 	return find(state.Observations, func(o *pb.Observation) bool { return o.Service == service })
+}
+
+// MayHaveUnfenced reports that a request without a token may still land. No permit stands for such a request, so
+// that lasts from the start of a period until a person confirms its end. The observation may be nil.
+func MayHaveUnfenced(o *pb.Observation) bool { return o.GetEndedPeriod() < o.GetPeriod() }
+
+// CheckUnfencedEnded refuses a person's word about a service at which more such requests could pass.
+func CheckUnfencedEnded(state *pb.ControlState, service string) error {
+	switch o := FindObservation(state, service); {
+	case o == nil:
+		return reason.NotFound.Errorf("no service named %.60q has been observed, so nothing was confirmed", service)
+	case o.Phase != ObserveOff:
+		return reason.Invalid.Errorf("observe mode has not ended at %s, so nothing was confirmed; "+
+			"first run `rootfence service observe %s off` until it succeeds", service, service)
+	}
+	return nil
+}
+
+// confirmUnfenced takes a word only for the periods that it names, so a late retry covers no later one.
+func (d *draft) confirmUnfenced(word *pb.ConfirmUnfenced) *apiv1.AuditEvent {
+	var confirmed []string
+	for _, ended := range word.Periods {
+		o := FindObservation(d.ControlState, ended.Service)
+		if period := min(ended.Period, o.GetPeriod()); period > o.GetEndedPeriod() {
+			o.EndedPeriod, confirmed = period, append(confirmed, o.Service)
+		}
+	}
+	if len(confirmed) == 0 {
+		return nil
+	}
+	target := "requests without a token at " + strings.Join(confirmed, ", ")
+	return &apiv1.AuditEvent{Action: "confirm-ended", Target: target, Detail: word.Note}
 }
 
 // Observes reports whether the service's requests without a token may pass now.

@@ -58,6 +58,8 @@ func decideSuspensions(
 		entry.Event, err = d.suspend(change.GetSuspend())
 	case change.GetConfirmAllLost() != "":
 		entry.Event = d.confirmAllLost(change.GetConfirmAllLost())
+	case change.GetConfirmUnfenced() != nil:
+		entry.Event = d.confirmUnfenced(change.GetConfirmUnfenced())
 	default:
 		entry.Event, err = d.resume(change.GetResume())
 	}
@@ -69,19 +71,11 @@ func decideSuspensions(
 	}
 	record := d.Suspensions
 	entry.EventId = requestEventID(digest)
-	next := topology.Suspended(d.nextStep(), record.Standing)
-	isSame := record.SameSinceStep != 0 && isSameScope(next, d.Map.Suspended)
-	if !isSame {
-		record.SameSinceStep = next.Step
-	}
-	d.Map.Suspended = next
+	record.SameSinceStep = 0 // This serves running programs of version 7, which would believe an old value.
+	d.Map.Suspended = topology.Suspended(d.nextStep(), record.Standing)
 	d.Map.Version++
 	d.Version++
 	return entry, nil
-}
-
-func isSameScope(a, b topology.Scope) bool {
-	return a.GetAll() == b.GetAll() && slices.Equal(a.GetServices(), b.GetServices())
 }
 
 // nextStep has the time in it, so that it also passes the steps that a control group on old disks has forgotten.

@@ -43,8 +43,9 @@ func (s *Server) Observe(ctx context.Context, request *apiv1.ObserveRequest) (*a
 		state = s.config.Cache.State()
 	}
 	answers := s.survey(ctx, state)
+	last := control.FindObservation(state, request.Service)
 	reply := &apiv1.ObserveResponse{
-		State:       phaseNames[control.FindObservation(state, request.Service).GetPhase()],
+		State: phaseNames[last.GetPhase()], MayStillLand: control.MayHaveUnfenced(last),
 		Unconfirmed: s.withJustRemoved(behind(state, answers)),
 	}
 	for _, answer := range answers {

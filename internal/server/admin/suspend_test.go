@@ -113,8 +113,29 @@ func TestAServicesSuspensionWaitsForPermitsAndStopsObserveMode(t *testing.T) {
 	r.requireTicket(r.carrier("other", "tickets"), "")
 	_, err = orders.Settle(r.ctx(), &apiv1.SettleRequest{Permit: permit.Permit, Outcome: "committed"})
 	r.must(err)
-	if said := r.run("suspend --service orders --reason look"); !strings.Contains(said, "In observe mode: orders") {
-		t.Errorf("it says %s", said)
+	const confirm = "permit confirm-ended --unfenced-at orders --note idle"
+	requireForced := func() {
+		t.Helper()
+		for _, scope := range []string{"--service orders", "--all"} {
+			_, said, code := r.try("suspend --reason look --wait 60s " + scope)
+			if code != 3 || !strings.Contains(said, "FORCED") || !strings.Contains(said, "may still land at orders") {
+				t.Fatalf("suspend %s exits %d with %s", scope, code, said)
+			}
+		}
 	}
-	r.run("resume --service orders")
+	r.run("suspend --service tickets --reason look")
+	r.refused("permit confirm-ended --unfenced-at tickets --note idle", "has been observed")
+	for period := range 2 {
+		r.refused(confirm, "observe mode has not ended")
+		requireForced()
+		r.await("service observe orders off", "may still land")
+		requireForced()
+		r.run(confirm)
+		r.run(confirm)
+		r.run("suspend --all --reason look")
+		if got := r.actions("--action confirm-ended"); len(got) != period+1 {
+			t.Errorf("the audit log has %q", got)
+		}
+		r.await("service observe orders on", "is observed")
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/core/access"
+	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/core/sink"
 	"github.com/rootfence/rootfence/internal/server/relay"
 	"github.com/rootfence/rootfence/internal/wire/limits"
@@ -33,6 +34,16 @@ func (a *Server) ConfirmEnded(ctx context.Context, r *apiv1.ConfirmEndedRequest)
 		return nil, err
 	}
 	partitions, note := slices.Collect(maps.Keys(calls)), revocation.Reason(r.Note)
+	unfenced, err := a.endedPeriods(ctx, r.UnfencedAt)
+	if err != nil {
+		return nil, err
+	}
+	record := func(change *pb.ChangeServiceSuspensions) error {
+		change.Actor = actor
+		_, err := relay.Ask(ctx, a.config.Caller, change,
+			&relay.Call{To: a.controlGroup(), Writes: true, Allowed: a.stillHas(ctx, access.Revoker)})
+		return err
+	}
 	send := func(dryRun bool) error {
 		return relay.LeastSettled(relay.Concurrently(len(partitions), func(i int) error {
 			own := calls[partitions[i]]
@@ -51,8 +62,13 @@ func (a *Server) ConfirmEnded(ctx context.Context, r *apiv1.ConfirmEndedRequest)
 	}
 	if err = send(false); err == nil && r.AllLost {
 		word := &pb.ChangeServiceSuspensions_ConfirmAllLost{ConfirmAllLost: note}
-		_, err = relay.Ask(ctx, a.config.Caller, &pb.ChangeServiceSuspensions{Actor: actor, Change: word},
-			&relay.Call{To: a.controlGroup(), Writes: true, Allowed: a.stillHas(ctx, access.Revoker)})
+		err = record(&pb.ChangeServiceSuspensions{Change: word})
+	}
+	if err == nil && len(unfenced) > 0 {
+		word := &pb.ConfirmUnfenced{Periods: unfenced, Note: note}
+		err = record(&pb.ChangeServiceSuspensions{
+			Change: &pb.ChangeServiceSuspensions_ConfirmUnfenced{ConfirmUnfenced: word},
+		})
 	}
 	if err != nil {
 		return nil, reason.OutcomeUnknown.Errorf("not every end is known to be recorded (%v); "+
@@ -61,15 +77,39 @@ func (a *Server) ConfirmEnded(ctx context.Context, r *apiv1.ConfirmEndedRequest)
 	return &apiv1.ConfirmEndedResponse{}, nil
 }
 
+// endedPeriods returns each service's last period of observe mode. It asks the control group, since this node's
+// state may lack a period that has ended since.
+func (a *Server) endedPeriods(ctx context.Context, services []string) (periods []*pb.Observation, _ error) {
+	if len(services) == 0 {
+		return nil, nil
+	}
+	if a.config.Caller.Map().ClusterVersion() < topology.EighthVersion {
+		return nil, reason.Unavailable.Errorf("unfencedAt needs cluster version %d, which this node has not seen yet; "+
+			"upgrade every node first", topology.EighthVersion)
+	}
+	state, err := relay.Ask(ctx, a.config.Caller, &pb.WatchControl{}, &relay.Call{To: a.controlGroup()})
+	if err != nil {
+		return nil, err
+	}
+	for _, service := range services {
+		if err := control.CheckUnfencedEnded(state, service); err != nil {
+			return nil, err
+		}
+		periods = append(periods, control.FindObservation(state, service))
+	}
+	return periods, nil
+}
+
 func checkConfirmEnded(r *apiv1.ConfirmEndedRequest) error {
 	switch {
-	case len(r.AttemptIds)+len(r.LostAt) == 0 && !r.AllLost:
-		return reason.Invalid.Errorf("no call is named; give attempts' ids, or the services of a lost cluster's calls")
+	case len(r.AttemptIds)+len(r.LostAt)+len(r.UnfencedAt) == 0 && !r.AllLost:
+		return reason.Invalid.Errorf("no call is named; give attempts' ids, " +
+			"or the services of a lost cluster's calls or of requests without a token")
 	case len(r.LostAt) > 0 && r.AllLost:
 		return reason.Invalid.Errorf("nothing was confirmed; name the lost calls of some services or of all, not both")
 	}
 	return cmp.Or(limits.Count("attemptIds", len(r.AttemptIds), limits.CallsPerBatch),
-		limits.Count("services", len(r.LostAt), limits.Groups), checkNote(r.Note))
+		limits.Count("services", len(r.LostAt)+len(r.UnfencedAt), limits.Groups), checkNote(r.Note))
 }
 
 // endedCalls has each partition's part of a request.

@@ -19,12 +19,12 @@ import (
 // maxServiceWaits bounds ServiceSuspension.WaitingOn.
 const maxServiceWaits = 16
 
+const stepUnfenced = "unfenced"
+
 // serviceAnswers is what some services' partitions have said of the step in a state's map.
 type serviceAnswers struct {
 	state      *pb.ControlState
 	partitions []partitionAnswer
-	// unfenced has the services at which a request without a token may still pass, or is under way.
-	unfenced []string
 }
 
 type partitionAnswer struct {
@@ -120,15 +120,13 @@ func (answers serviceAnswers) describe(standing *apiv1.ServiceSuspension) *apiv1
 		}
 		s.OpenPermits += p.reached.GetOpenPermits()
 		s.AbandonedPermits += p.reached.GetAbandonedPermits()
-		observed := control.FindObservation(answers.state, service).GetPhase() != control.ObserveOff
+		observed := control.MayHaveUnfenced(control.FindObservation(answers.state, service))
 		if observed && !slices.Contains(s.Observed, service) {
 			s.Observed = append(s.Observed, service)
 		}
 	}
-	for _, service := range answers.unfenced {
-		if s.All || s.Service == service {
-			draining = append(draining, &apiv1.Wait{Step: "unfenced", Service: service})
-		}
+	for _, service := range s.Observed {
+		strays = append(strays, &apiv1.Wait{Step: stepUnfenced, Service: service})
 	}
 	switch {
 	case len(admitting) > 0:

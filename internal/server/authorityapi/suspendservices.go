@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
@@ -44,10 +45,7 @@ func (a *Server) SuspendServices(
 	if len(own) < max(len(change.Suspend.Services), 1) {
 		return nil, errResumedSince
 	}
-	unfenced := make(chan []string, 1)
-	go func() { unfenced <- a.outlastPasses(ctx, state, r, until) }()
 	answers := a.followServiceStep(ctx, state, r, until)
-	answers.unfenced = <-unfenced
 	if err := cmp.Or(a.checkKeyAfter(ctx), concludeSuspendServices(answers)); err != nil {
 		return nil, err
 	}
@@ -57,16 +55,6 @@ func (a *Server) SuspendServices(
 var errResumedSince = reason.Overruled.Errorf("a service has been resumed since this request suspended it; " +
 	"to suspend it again, send a new requestId")
 
-// outlastPasses returns the services whose requests without a token have not ended in time.
-func (a *Server) outlastPasses(
-	ctx context.Context, state *pb.ControlState, of topology.Scope, until time.Time,
-) []string {
-	// A caller that repeats short waits would otherwise never outlast a pass.
-	ctx, cancel := context.WithTimeout(ctx, max(time.Until(until), 3*limits.UnfencedPass))
-	defer cancel()
-	return a.config.OutlastPasses(ctx, state, of)
-}
-
 func concludeSuspendServices(answers serviceAnswers) error {
 	whole := answers.describe(&apiv1.ServiceSuspension{All: true})
 	switch waits := phrase.SomeOf(whole.WaitingOn, spellWait); {
@@ -75,10 +63,6 @@ func concludeSuspendServices(answers serviceAnswers) error {
 	case whole.State == revocation.HoldPending:
 		return reason.Pending.Errorf("new effects may still be admitted (waiting for %s); "+
 			"the suspension goes on, so repeat this call", waits)
-	case len(answers.unfenced) > 0:
-		return reason.Pending.Errorf("requests without a token are under way at %s, or may still pass there; "+
-			"the suspension goes on, so repeat this call",
-			phrase.SomeOf(answers.unfenced, func(service string) string { return service }))
 	case whole.State == revocation.HoldDraining:
 		return reason.Pending.Errorf("nothing new is admitted, but effects may still land (open permits: %d; "+
 			"waiting for %s); the suspension goes on, so repeat this call", whole.OpenPermits, waits)
@@ -90,6 +74,20 @@ func concludeSuspendServices(answers serviceAnswers) error {
 
 // spellStrays says why a suspension is forced, and what ends that.
 func spellStrays(s *apiv1.ServiceSuspension) string {
+	var causes []string
+	if s.WaitingOn[0].Step != stepUnfenced {
+		causes = append(causes, spellStrayPermits(s))
+	}
+	if len(s.Observed) > 0 {
+		causes = append(causes, fmt.Sprintf("requests without a token, which observe mode has let through, may still "+
+			"land at %s; once that mode is off and you know that they have ended, run "+
+			"`rootfence permit confirm-ended --unfenced-at SERVICE`",
+			phrase.SomeOf(s.Observed, func(service string) string { return service })))
+	}
+	return strings.Join(causes, "; also, ")
+}
+
+func spellStrayPermits(s *apiv1.ServiceSuspension) string {
 	first := s.WaitingOn[0]
 	if first.AttemptId == "" {
 		return fmt.Sprintf("this cluster was restored, and calls that the lost one had under way may still land, "+
@@ -163,10 +161,7 @@ func (a *Server) ListServiceSuspensions(
 	if err != nil {
 		return nil, err
 	}
-	unfenced := make(chan []string, 1)
-	go func() { unfenced <- a.config.FindPasses(ctx, state, state.Map.Suspended) }()
 	answers := a.followServiceStep(ctx, state, state.Map.Suspended, time.Now())
-	answers.unfenced = <-unfenced
 	list := answers.describeEach(state.Suspensions.GetStanding())
 	for _, s := range list.Suspensions {
 		s.Number = max(s.Number, 1) // A resume can then name one from before version 7.

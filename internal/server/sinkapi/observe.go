@@ -33,14 +33,9 @@ func (s *Server) namedService(ctx context.Context) (*hosted, error) {
 
 // PassUnfenced implements guard.ObservingSink.
 func (h *hosted) PassUnfenced(_ context.Context, r *apiv1.PassUnfencedRequest) (*apiv1.PassUnfencedResponse, error) {
-	if r.OnlyReports {
-		return &apiv1.PassUnfencedResponse{}, h.senders.note(r.Progress)
-	}
-	if h.server.config.Observes == nil {
+	if r.OnlyReports || h.server.config.Observes == nil {
 		return &apiv1.PassUnfencedResponse{}, nil
 	}
-	h.senders.deciding.RLock()
-	defer h.senders.deciding.RUnlock()
 	pass, err := h.server.config.Observes(h.name)
 	if err != nil {
 		return nil, err
@@ -58,13 +53,7 @@ func (h *hosted) PassUnfenced(_ context.Context, r *apiv1.PassUnfencedRequest) (
 			answer.Declarations = owner
 		}
 	}
-	if !answer.Pass {
-		return answer, nil
-	}
-	if err := h.senders.note(r.Progress); err != nil {
-		return nil, err
-	}
-	if !r.Again {
+	if answer.Pass && !r.Again {
 		h.unfenced.Add(1)
 	}
 	return answer, nil

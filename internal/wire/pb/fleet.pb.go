@@ -33,6 +33,7 @@ type ChangeServiceSuspensions struct {
 	//	*ChangeServiceSuspensions_Suspend
 	//	*ChangeServiceSuspensions_Resume
 	//	*ChangeServiceSuspensions_ConfirmAllLost
+	//	*ChangeServiceSuspensions_ConfirmUnfenced
 	Change        isChangeServiceSuspensions_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -109,6 +110,15 @@ func (x *ChangeServiceSuspensions) GetConfirmAllLost() string {
 	return ""
 }
 
+func (x *ChangeServiceSuspensions) GetConfirmUnfenced() *ConfirmUnfenced {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeServiceSuspensions_ConfirmUnfenced); ok {
+			return x.ConfirmUnfenced
+		}
+	}
+	return nil
+}
+
 type isChangeServiceSuspensions_Change interface {
 	isChangeServiceSuspensions_Change()
 }
@@ -126,11 +136,72 @@ type ChangeServiceSuspensions_ConfirmAllLost struct {
 	ConfirmAllLost string `protobuf:"bytes,4,opt,name=confirm_all_lost,json=confirmAllLost,proto3,oneof"`
 }
 
+type ChangeServiceSuspensions_ConfirmUnfenced struct {
+	// From version 8.
+	ConfirmUnfenced *ConfirmUnfenced `protobuf:"bytes,5,opt,name=confirm_unfenced,json=confirmUnfenced,proto3,oneof"`
+}
+
 func (*ChangeServiceSuspensions_Suspend) isChangeServiceSuspensions_Change() {}
 
 func (*ChangeServiceSuspensions_Resume) isChangeServiceSuspensions_Change() {}
 
 func (*ChangeServiceSuspensions_ConfirmAllLost) isChangeServiceSuspensions_Change() {}
+
+func (*ChangeServiceSuspensions_ConfirmUnfenced) isChangeServiceSuspensions_Change() {}
+
+// A person's word that the requests without a token of some periods of observe mode can no longer land.
+type ConfirmUnfenced struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each service's last period, which has ended.
+	Periods       []*Observation `protobuf:"bytes,1,rep,name=periods,proto3" json:"periods,omitempty"`
+	Note          string         `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmUnfenced) Reset() {
+	*x = ConfirmUnfenced{}
+	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmUnfenced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmUnfenced) ProtoMessage() {}
+
+func (x *ConfirmUnfenced) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmUnfenced.ProtoReflect.Descriptor instead.
+func (*ConfirmUnfenced) Descriptor() ([]byte, []int) {
+	return file_rootfence_internal_v1_fleet_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ConfirmUnfenced) GetPeriods() []*Observation {
+	if x != nil {
+		return x.Periods
+	}
+	return nil
+}
+
+func (x *ConfirmUnfenced) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
 
 type ServiceSuspensionsRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -140,7 +211,7 @@ type ServiceSuspensionsRecord struct {
 	Done [][]byte `protobuf:"bytes,2,rep,name=done,proto3" json:"done,omitempty"`
 	// From version 7: a person has said that all of the lost cluster's calls have ended, at whatever service.
 	AllLostEnded bool `protobuf:"varint,3,opt,name=all_lost_ended,json=allLostEnded,proto3" json:"all_lost_ended,omitempty"`
-	// From version 7: the step since which the same services have been suspended. A repeated suspension keeps it.
+	// Only release 0.7.0 sets and reads it.
 	SameSinceStep uint64 `protobuf:"varint,4,opt,name=same_since_step,json=sameSinceStep,proto3" json:"same_since_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -148,7 +219,7 @@ type ServiceSuspensionsRecord struct {
 
 func (x *ServiceSuspensionsRecord) Reset() {
 	*x = ServiceSuspensionsRecord{}
-	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[1]
+	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +231,7 @@ func (x *ServiceSuspensionsRecord) String() string {
 func (*ServiceSuspensionsRecord) ProtoMessage() {}
 
 func (x *ServiceSuspensionsRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[1]
+	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +244,7 @@ func (x *ServiceSuspensionsRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceSuspensionsRecord.ProtoReflect.Descriptor instead.
 func (*ServiceSuspensionsRecord) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_fleet_proto_rawDescGZIP(), []int{1}
+	return file_rootfence_internal_v1_fleet_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ServiceSuspensionsRecord) GetStanding() []*apiv1.ServiceSuspension {
@@ -215,7 +286,7 @@ type ServiceStep struct {
 
 func (x *ServiceStep) Reset() {
 	*x = ServiceStep{}
-	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[2]
+	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +298,7 @@ func (x *ServiceStep) String() string {
 func (*ServiceStep) ProtoMessage() {}
 
 func (x *ServiceStep) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[2]
+	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +311,7 @@ func (x *ServiceStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStep.ProtoReflect.Descriptor instead.
 func (*ServiceStep) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_fleet_proto_rawDescGZIP(), []int{2}
+	return file_rootfence_internal_v1_fleet_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ServiceStep) GetStep() uint64 {
@@ -270,7 +341,7 @@ type AwaitServiceStep struct {
 
 func (x *AwaitServiceStep) Reset() {
 	*x = AwaitServiceStep{}
-	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +353,7 @@ func (x *AwaitServiceStep) String() string {
 func (*AwaitServiceStep) ProtoMessage() {}
 
 func (x *AwaitServiceStep) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[3]
+	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +366,7 @@ func (x *AwaitServiceStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitServiceStep.ProtoReflect.Descriptor instead.
 func (*AwaitServiceStep) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_fleet_proto_rawDescGZIP(), []int{3}
+	return file_rootfence_internal_v1_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AwaitServiceStep) GetStep() *ServiceStep {
@@ -331,7 +402,7 @@ type ServiceStepReached struct {
 
 func (x *ServiceStepReached) Reset() {
 	*x = ServiceStepReached{}
-	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +414,7 @@ func (x *ServiceStepReached) String() string {
 func (*ServiceStepReached) ProtoMessage() {}
 
 func (x *ServiceStepReached) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[4]
+	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +427,7 @@ func (x *ServiceStepReached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStepReached.ProtoReflect.Descriptor instead.
 func (*ServiceStepReached) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_fleet_proto_rawDescGZIP(), []int{4}
+	return file_rootfence_internal_v1_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ServiceStepReached) GetApplied() *ServiceStep {
@@ -425,7 +496,7 @@ type ConfirmEnded struct {
 
 func (x *ConfirmEnded) Reset() {
 	*x = ConfirmEnded{}
-	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +508,7 @@ func (x *ConfirmEnded) String() string {
 func (*ConfirmEnded) ProtoMessage() {}
 
 func (x *ConfirmEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[5]
+	mi := &file_rootfence_internal_v1_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +521,7 @@ func (x *ConfirmEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmEnded.ProtoReflect.Descriptor instead.
 func (*ConfirmEnded) Descriptor() ([]byte, []int) {
-	return file_rootfence_internal_v1_fleet_proto_rawDescGZIP(), []int{5}
+	return file_rootfence_internal_v1_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ConfirmEnded) GetAttemptIds() []string {
@@ -499,13 +570,17 @@ var File_rootfence_internal_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"!rootfence/internal/v1/fleet.proto\x12\x15rootfence.internal.v1\x1a\x18rootfence/v1/fleet.proto\"\xe7\x01\n" +
+	"!rootfence/internal/v1/fleet.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/observe.proto\x1a\x18rootfence/v1/fleet.proto\"\xbc\x02\n" +
 	"\x18ChangeServiceSuspensions\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12@\n" +
 	"\asuspend\x18\x02 \x01(\v2$.rootfence.v1.SuspendServicesRequestH\x00R\asuspend\x12=\n" +
 	"\x06resume\x18\x03 \x01(\v2#.rootfence.v1.ResumeServicesRequestH\x00R\x06resume\x12*\n" +
-	"\x10confirm_all_lost\x18\x04 \x01(\tH\x00R\x0econfirmAllLostB\b\n" +
-	"\x06change\"\xb9\x01\n" +
+	"\x10confirm_all_lost\x18\x04 \x01(\tH\x00R\x0econfirmAllLost\x12S\n" +
+	"\x10confirm_unfenced\x18\x05 \x01(\v2&.rootfence.internal.v1.ConfirmUnfencedH\x00R\x0fconfirmUnfencedB\b\n" +
+	"\x06change\"c\n" +
+	"\x0fConfirmUnfenced\x12<\n" +
+	"\aperiods\x18\x01 \x03(\v2\".rootfence.internal.v1.ObservationR\aperiods\x12\x12\n" +
+	"\x04note\x18\x02 \x01(\tR\x04note\"\xb9\x01\n" +
 	"\x18ServiceSuspensionsRecord\x12;\n" +
 	"\bstanding\x18\x01 \x03(\v2\x1f.rootfence.v1.ServiceSuspensionR\bstanding\x12\x12\n" +
 	"\x04done\x18\x02 \x03(\fR\x04done\x12$\n" +
@@ -548,29 +623,33 @@ func file_rootfence_internal_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_rootfence_internal_v1_fleet_proto_rawDescData
 }
 
-var file_rootfence_internal_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_rootfence_internal_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_rootfence_internal_v1_fleet_proto_goTypes = []any{
 	(*ChangeServiceSuspensions)(nil),     // 0: rootfence.internal.v1.ChangeServiceSuspensions
-	(*ServiceSuspensionsRecord)(nil),     // 1: rootfence.internal.v1.ServiceSuspensionsRecord
-	(*ServiceStep)(nil),                  // 2: rootfence.internal.v1.ServiceStep
-	(*AwaitServiceStep)(nil),             // 3: rootfence.internal.v1.AwaitServiceStep
-	(*ServiceStepReached)(nil),           // 4: rootfence.internal.v1.ServiceStepReached
-	(*ConfirmEnded)(nil),                 // 5: rootfence.internal.v1.ConfirmEnded
-	(*apiv1.SuspendServicesRequest)(nil), // 6: rootfence.v1.SuspendServicesRequest
-	(*apiv1.ResumeServicesRequest)(nil),  // 7: rootfence.v1.ResumeServicesRequest
-	(*apiv1.ServiceSuspension)(nil),      // 8: rootfence.v1.ServiceSuspension
+	(*ConfirmUnfenced)(nil),              // 1: rootfence.internal.v1.ConfirmUnfenced
+	(*ServiceSuspensionsRecord)(nil),     // 2: rootfence.internal.v1.ServiceSuspensionsRecord
+	(*ServiceStep)(nil),                  // 3: rootfence.internal.v1.ServiceStep
+	(*AwaitServiceStep)(nil),             // 4: rootfence.internal.v1.AwaitServiceStep
+	(*ServiceStepReached)(nil),           // 5: rootfence.internal.v1.ServiceStepReached
+	(*ConfirmEnded)(nil),                 // 6: rootfence.internal.v1.ConfirmEnded
+	(*apiv1.SuspendServicesRequest)(nil), // 7: rootfence.v1.SuspendServicesRequest
+	(*apiv1.ResumeServicesRequest)(nil),  // 8: rootfence.v1.ResumeServicesRequest
+	(*Observation)(nil),                  // 9: rootfence.internal.v1.Observation
+	(*apiv1.ServiceSuspension)(nil),      // 10: rootfence.v1.ServiceSuspension
 }
 var file_rootfence_internal_v1_fleet_proto_depIdxs = []int32{
-	6, // 0: rootfence.internal.v1.ChangeServiceSuspensions.suspend:type_name -> rootfence.v1.SuspendServicesRequest
-	7, // 1: rootfence.internal.v1.ChangeServiceSuspensions.resume:type_name -> rootfence.v1.ResumeServicesRequest
-	8, // 2: rootfence.internal.v1.ServiceSuspensionsRecord.standing:type_name -> rootfence.v1.ServiceSuspension
-	2, // 3: rootfence.internal.v1.AwaitServiceStep.step:type_name -> rootfence.internal.v1.ServiceStep
-	2, // 4: rootfence.internal.v1.ServiceStepReached.applied:type_name -> rootfence.internal.v1.ServiceStep
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7,  // 0: rootfence.internal.v1.ChangeServiceSuspensions.suspend:type_name -> rootfence.v1.SuspendServicesRequest
+	8,  // 1: rootfence.internal.v1.ChangeServiceSuspensions.resume:type_name -> rootfence.v1.ResumeServicesRequest
+	1,  // 2: rootfence.internal.v1.ChangeServiceSuspensions.confirm_unfenced:type_name -> rootfence.internal.v1.ConfirmUnfenced
+	9,  // 3: rootfence.internal.v1.ConfirmUnfenced.periods:type_name -> rootfence.internal.v1.Observation
+	10, // 4: rootfence.internal.v1.ServiceSuspensionsRecord.standing:type_name -> rootfence.v1.ServiceSuspension
+	3,  // 5: rootfence.internal.v1.AwaitServiceStep.step:type_name -> rootfence.internal.v1.ServiceStep
+	3,  // 6: rootfence.internal.v1.ServiceStepReached.applied:type_name -> rootfence.internal.v1.ServiceStep
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_fleet_proto_init() }
@@ -578,10 +657,12 @@ func file_rootfence_internal_v1_fleet_proto_init() {
 	if File_rootfence_internal_v1_fleet_proto != nil {
 		return
 	}
+	file_rootfence_internal_v1_observe_proto_init()
 	file_rootfence_internal_v1_fleet_proto_msgTypes[0].OneofWrappers = []any{
 		(*ChangeServiceSuspensions_Suspend)(nil),
 		(*ChangeServiceSuspensions_Resume)(nil),
 		(*ChangeServiceSuspensions_ConfirmAllLost)(nil),
+		(*ChangeServiceSuspensions_ConfirmUnfenced)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -589,7 +670,7 @@ func file_rootfence_internal_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_internal_v1_fleet_proto_rawDesc), len(file_rootfence_internal_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

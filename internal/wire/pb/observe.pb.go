@@ -82,8 +82,10 @@ type Observation struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	// Rises with each period.
-	Period        uint64           `protobuf:"varint,2,opt,name=period,proto3" json:"period,omitempty"`
-	Phase         ObservationPhase `protobuf:"varint,3,opt,name=phase,proto3,enum=rootfence.internal.v1.ObservationPhase" json:"phase,omitempty"`
+	Period uint64           `protobuf:"varint,2,opt,name=period,proto3" json:"period,omitempty"`
+	Phase  ObservationPhase `protobuf:"varint,3,opt,name=phase,proto3,enum=rootfence.internal.v1.ObservationPhase" json:"phase,omitempty"`
+	// From version 8: a person has said that the requests of this period, and of all before it, can no longer land.
+	EndedPeriod   uint64 `protobuf:"varint,4,opt,name=ended_period,json=endedPeriod,proto3" json:"ended_period,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +139,13 @@ func (x *Observation) GetPhase() ObservationPhase {
 		return x.Phase
 	}
 	return ObservationPhase_OBSERVATION_PHASE_OFF
+}
+
+func (x *Observation) GetEndedPeriod() uint64 {
+	if x != nil {
+		return x.EndedPeriod
+	}
+	return 0
 }
 
 // Begins or ends a period at a shard, unless it knows of a later moment. Reply: Empty.
@@ -311,11 +320,12 @@ var File_rootfence_internal_v1_observe_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_observe_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/observe.proto\x12\x15rootfence.internal.v1\"~\n" +
+	"#rootfence/internal/v1/observe.proto\x12\x15rootfence.internal.v1\"\xa1\x01\n" +
 	"\vObservation\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06period\x18\x02 \x01(\x04R\x06period\x12=\n" +
-	"\x05phase\x18\x03 \x01(\x0e2'.rootfence.internal.v1.ObservationPhaseR\x05phase\"V\n" +
+	"\x05phase\x18\x03 \x01(\x0e2'.rootfence.internal.v1.ObservationPhaseR\x05phase\x12!\n" +
+	"\fended_period\x18\x04 \x01(\x04R\vendedPeriod\"V\n" +
 	"\fMarkObserved\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06period\x18\x02 \x01(\x04R\x06period\x12\x14\n" +

@@ -1,6 +1,6 @@
 # A request without a token landed after its service's suspension had succeeded
 
-Status: fixed in part.
+Status: fixed.
 
 **Found by** a tester of the proxy. The API had the whole request, and was still working on it.
 
@@ -15,3 +15,5 @@ Both numbers only rise, so the suspension takes the highest that any node has he
 The end of observe mode does not wait for requests under way, as test/cases/proxy/unfenced-call-outlasts-observe-mode.py shows.
 
 **Tests.** test/cases/proxy/unfenced-call-outlasts-suspension.py, and test/cases/proxy/unanswered-unfenced-call-outlasts-suspension.py, which is expected to fail.
+
+**Later.** The suspension of a service that has been observed [is forced](../../observe-mode.md#a-suspension-no-longer-counts-such-requests) until a person confirms the end of such requests.

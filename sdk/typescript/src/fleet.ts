@@ -21,7 +21,7 @@ export interface ServiceSuspension {
   /** One of "pending", "draining", "forced" and "acknowledged". It is empty in the answer to a resume. */
   state: string;
   openPermits: number;
-  /** Its services in observe mode. A request without a token that has passed there may still land. */
+  /** Its services at which a request without a token may still land, since they are or were in observe mode. */
   observed: string[];
 }
 

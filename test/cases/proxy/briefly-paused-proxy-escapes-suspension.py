@@ -5,16 +5,16 @@ is paused for the first 5 s of the service's suspension. The caller waits, and g
 import os
 import signal
 import threading
-import time
 
+from observed import suspend, verdict
 from rig import CONTROL, Api, Cluster, background, need, run
 
-arrived, succeeded, late = threading.Event(), threading.Event(), []
+arrived, answered = threading.Event(), threading.Event()
 
 
 def handle(r):
     arrived.set()
-    late.append(succeeded.wait(25))
+    answered.wait(25)
     r.reply(201)
 
 
@@ -26,14 +26,11 @@ def main():
         if not CONTROL:
             os.kill(c.sinks[0]["pid"], signal.SIGSTOP)
             threading.Timer(5, os.kill, (c.sinks[0]["pid"], signal.SIGCONT)).start()
-        began = time.monotonic()
-        c.must("suspend", "--service", "api", "--reason", "a test", "--wait", "60s")
-        took = time.monotonic() - began
-        succeeded.set()
+        state = suspend(c, wait="60s")
+        answered.set()
         call.join()
         need(call.result.status == 201, f"the call got {call.result}")
-        when = "after" if late[0] else "before"
-        return late[0], f"the suspension succeeded in {took:.1f} s; the call landed {when} that, and got {call.result}"
+        return verdict(c, state)
 
 
 run(main)

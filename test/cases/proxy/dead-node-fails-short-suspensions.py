@@ -1,10 +1,11 @@
 # mark: fixed
 """A node is dead, and a service in observe mode is suspended with a short wait. The command says to repeat it, so one
-of ten tries must succeed. --control kills no node."""
+of ten tries must get the final answer, which is FORCED. --control kills no node."""
 
 import signal
 
-from rig import CONTROL, Api, Cluster, need, run
+from observed import suspend
+from rig import CONTROL, Api, Cluster, run
 
 
 def main():
@@ -13,11 +14,9 @@ def main():
         if not CONTROL:
             c.stop(c.sinks[0], signal.SIGKILL)
         for tries in range(1, 11):
-            done = c.cli("suspend", "--service", "api", "--reason", "a test", "--wait", "400ms")
-            need(done.returncode in (0, 3), done.said)
-            if done.returncode == 0:
-                return False, f"try {tries} succeeded"
-        return True, "all ten tries exited 3"
+            if (state := suspend(c, wait="400ms")) != "pending":
+                return state != "forced", f"try {tries} was {state}"
+        return True, "all ten tries were pending"
 
 
 run(main)

@@ -1,18 +1,20 @@
 # mark: fixed
 """In observe mode, the API works for up to 15 s on a request without a token, and its service is suspended.
-ListServiceSuspensions must not say "acknowledged" before that request has landed. --control sends it with a token."""
+ListServiceSuspensions must not say "acknowledged" before a person has confirmed that request's end.
+--control sends it with a token."""
 
 import json
 import threading
 
-from rig import CONTROL, Api, Cluster, background, fetch, need, run, wait_for
+from observed import suspend, verdict
+from rig import CONTROL, Api, Cluster, background, fetch, need, run
 
-arrived, listed, late = threading.Event(), threading.Event(), []
+arrived, listed = threading.Event(), threading.Event()
 
 
 def handle(r):
     arrived.set()
-    late.append(listed.wait(15))
+    listed.wait(15)
     r.reply(201)
 
 
@@ -28,12 +30,12 @@ def main():
         c.must("service", "observe", "api", "on")
         call = background(c.send, c.agent()[1] if CONTROL else None, "POST", "/orders", None, b"{}", timeout=60)
         need(arrived.wait(20), "the call did not arrive")
-        status = c.cli("suspend", "--service", "api", "--reason", "a test", "--wait", "4s").returncode
-        wait_for(lambda: states() == ["acknowledged"], 30, "the suspension is never listed as acknowledged")
+        state, during = suspend(c, wait="30s"), states()
         listed.set()
         call.join()
-        when = "after" if late[0] else "before"
-        return late[0], f"suspend exited {status}; the call got {call.result} {when} the list said acknowledged"
+        is_wrong, said = verdict(c, state)
+        seen = during + states()
+        return is_wrong or seen != ["forced", "acknowledged"], f"{said}; the list said {seen}"
 
 
 run(main)

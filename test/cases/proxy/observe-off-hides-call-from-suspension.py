@@ -4,14 +4,15 @@ suspended. The caller waits, and gets its answer. --control leaves the mode on."
 
 import threading
 
+from observed import suspend, verdict
 from rig import CONTROL, Api, Cluster, background, need, run
 
-arrived, succeeded, late = threading.Event(), threading.Event(), []
+arrived, answered = threading.Event(), threading.Event()
 
 
 def handle(r):
     arrived.set()
-    late.append(succeeded.wait(15))
+    answered.wait(15)
     r.reply(201)
 
 
@@ -22,10 +23,10 @@ def main():
         need(arrived.wait(20), "the call did not arrive")
         if not CONTROL:
             c.must("service", "observe", "api", "off")
-        c.must("suspend", "--service", "api", "--reason", "a test", "--wait", "60s")
-        succeeded.set()
+        state = suspend(c, wait="60s")
+        answered.set()
         call.join()
-        return late[0], f"the call got {call.result}, and landed {'after' if late[0] else 'before'} the suspension"
+        return verdict(c, state, f"the call got {call.result}")
 
 
 run(main)

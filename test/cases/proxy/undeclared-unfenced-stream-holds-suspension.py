@@ -1,11 +1,12 @@
 # mark: fixed
 """In observe mode, a POST without a token is answered with an endless stream, and nothing is declared about it. The stream
-must outlast the proxy's timeout, and a suspension must then break it off and succeed. --control ends the stream."""
+must outlast the proxy's timeout, and a suspension must then break it off. --control ends the stream."""
 
 import contextlib
 import threading
 import time
 
+from observed import ALL, suspend, verdict
 from rig import CONTROL, Api, Cluster, background, need, run
 
 outlasted, ended = threading.Event(), threading.Event()
@@ -31,10 +32,9 @@ def main():
         c.must("service", "observe", "api", "on")
         background(c.send, None, "POST", "/subscribe", timeout=120)
         need(outlasted.wait(40), "the stream did not outlast the timeout")
-        done = c.cli("suspend", "--all", "--reason", "a test", "--wait", "30s")
-        need(done.returncode in (0, 3), done.said)
+        state = suspend(c, ALL)
         flows = not ended.wait(15)
-        return done.returncode == 3 or flows, f"suspend exited {done.returncode}; the stream flows on: {flows}"
+        return verdict(c, state, f"the stream flows on: {flows}", flows)
 
 
 run(main)

@@ -1,17 +1,18 @@
-# mark: open
+# mark: fixed
 """In observe mode, the API has a whole request without a token, and works on it for up to 20 s. The mode is then turned off.
---control first lets the request end."""
+That must not pass for the request's end, and a word that came too early must not count. --control first lets the request end."""
 
 import threading
 
+from observed import CONFIRM, suspend, verdict
 from rig import CONTROL, Api, Cluster, background, need, run
 
-arrived, ended, late = threading.Event(), threading.Event(), []
+arrived, ended = threading.Event(), threading.Event()
 
 
 def handle(r):
     arrived.set()
-    late.append(ended.wait(20))
+    ended.wait(20)
     r.reply(201)
 
 
@@ -22,10 +23,12 @@ def main():
         need(arrived.wait(20), "the call did not arrive")
         if CONTROL:
             call.join()
-        c.must("service", "observe", "api", "off")
+        early = c.cli(*CONFIRM).returncode
+        warns = "may still land" in c.must("service", "observe", "api", "off")
+        state = suspend(c)
         ended.set()
         call.join()
-        return late[0], f"the call landed {'after' if late[0] else 'before'} the end of observe mode"
+        return verdict(c, state, f"the early word exited {early}; the mode's end warned: {warns}", not (early and warns))
 
 
 run(main)

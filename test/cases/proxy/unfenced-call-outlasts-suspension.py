@@ -4,14 +4,15 @@ is suspended. --control sends the request with a token."""
 
 import threading
 
+from observed import suspend, verdict
 from rig import CONTROL, Api, Cluster, background, need, run
 
-arrived, succeeded, late = threading.Event(), threading.Event(), []
+arrived, answered = threading.Event(), threading.Event()
 
 
 def handle(r):
     arrived.set()
-    late.append(succeeded.wait(20))
+    answered.wait(20)
     r.reply(201)
 
 
@@ -20,10 +21,10 @@ def main():
         c.must("service", "observe", "api", "on")
         call = background(c.send, c.agent()[1] if CONTROL else None, "POST", "/orders", None, b"{}", timeout=60)
         need(arrived.wait(20), "the call did not arrive")
-        c.must("suspend", "--service", "api", "--reason", "a test", "--wait", "60s")
-        succeeded.set()
+        state = suspend(c, wait="60s")
+        answered.set()
         call.join()
-        return late[0], f"the call got {call.result}, and landed {'after' if late[0] else 'before'} the suspension"
+        return verdict(c, state, f"the call got {call.result}")
 
 
 run(main)

@@ -5,6 +5,7 @@ is. The service's suspension must come to an end. --control subscribes with a GE
 import threading
 import time
 
+from observed import ALL, suspend, verdict
 from rig import CONTROL, Api, Cluster, background, need, run
 
 arrived = threading.Event()
@@ -27,10 +28,9 @@ def main():
         c.must("service", "observe", "api", "on")
         background(c.send, None, "GET" if CONTROL else "POST", "/subscribe", timeout=120)
         need(arrived.wait(20), "the call did not arrive")
-        done = c.cli("suspend", "--all", "--reason", "a test", "--wait", "40s")
-        need(done.returncode in (0, 3), done.said)
+        state = suspend(c, ALL, "40s")
         permits = c.must("permit", "list", "--json").splitlines()
-        return done.returncode == 3, f"suspend exited {done.returncode}, with {len(permits)} permits to settle"
+        return verdict(c, state, f"{len(permits)} permits are to settle")
 
 
 run(main)

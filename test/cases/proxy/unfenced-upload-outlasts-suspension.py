@@ -5,6 +5,7 @@ turned off. --control sends the upload with a token."""
 import sys
 import time
 
+from observed import suspend, verdict
 from rig import CONTROL, Api, Cluster, background, run
 
 PART, PARTS, landed = bytes(300_000), 8, []
@@ -29,15 +30,17 @@ def main():
         headers = {"Content-Length": len(PART) * PARTS, "Content-Type": "application/octet-stream"}
         upload = background(c.send, token, "PUT", "/files/1", None, slowly(), headers, node=3)
         time.sleep(2)
+        state = None
         if "--off" in sys.argv and not CONTROL:
             c.must("service", "observe", "api", "off")
         else:
-            c.must("suspend", "--service", "api", "--reason", "a test")
+            state = suspend(c)
         succeeded = time.monotonic()
         upload.join()
         late = [at - succeeded for at in landed if at > succeeded]
         when = f"landed {late[0]:.1f} s" if late else "did not land"
-        return bool(late), f"the upload got {upload.result}, and {when} after the command had succeeded"
+        said = f"the upload got {upload.result}, and {when} after the command had ended"
+        return verdict(c, state or suspend(c), said, bool(late))
 
 
 run(main)

@@ -32,12 +32,12 @@ const spell = (service) => service || "all services";
 
 /** @param {ServiceSuspension} suspension */
 function progress({ state, openPermits, observed }) {
-  if (state === "draining" && !openPermits) return badge("waiting", "requests without a token may be under way");
   if (state === "draining")
     return badge("waiting", `nothing new is admitted; calls still open: ${number(openPermits)}`);
+  if (state === "forced" && observed.length > 0)
+    return badge("bad", `nothing new is admitted; calls may still land, also without a token at ${observed.join(", ")}`);
   if (state === "forced") return badge("bad", "nothing new is admitted; an abandoned or lost call may still land");
   if (state !== "acknowledged") return badge("waiting", "new effects may still be admitted");
-  if (observed.length > 0) return badge("caution", `requests without a token may still land at ${observed.join(", ")}`);
   return badge("good", "nothing can commit");
 }
 

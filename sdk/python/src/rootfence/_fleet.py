@@ -20,7 +20,7 @@ class ServiceSuspension:
     """One of "pending", "draining", "forced" and "acknowledged". It is empty in the answer to a resume."""
     open_permits: int
     observed: tuple[str, ...]
-    """Its services in observe mode. A request without a token that has passed there may still land."""
+    """Its services at which a request without a token may still land, since they are or were in observe mode."""
 
 
 def services_request(services: Sequence[str], all_services: bool, request_id: str) -> Json:
