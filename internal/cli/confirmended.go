@@ -36,7 +36,7 @@ Your word goes into the audit log, and cannot be taken back. It changes no ledge
 		"the lost cluster's calls at the `service` with this name; repeat it for several")
 	flags.BoolVar(&request.AllLost, "all-lost", false, "the lost cluster's calls at every service")
 	flags.StringArrayVar(&request.UnfencedAt, "unfenced-at", nil,
-		"the requests without a token at the `service` with this name, which is no longer observed; repeat it for several")
+		"the requests without a token at the `service` with this name; repeat it for several")
 	completeFlag(command, "unfenced-at", cluster.completeServices)
 	completeFlag(command, "lost-at", cluster.completeServices)
 	requireFlags(command, "note")

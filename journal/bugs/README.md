@@ -744,6 +744,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [Following a 303 could give `KEY_REUSED`](proxy/redirect-key-reused.md) | fixed in part |
 | [A retry after a followed 307 got `KEY_REUSED`](proxy/retry-after-307-gets-422.md) | fixed in part |
 | [A retry after a 307 that led to a job never got its answer](proxy/retry-after-307-to-a-job-never-replays.md) | fixed in part |
+| [A request without a token was sent after observe mode had ended](proxy/request-outwaits-observe-mode.md) | assumed |
 | [Allowing a tenant's header made two tenants' payments one](proxy/allowed-tenant-header-merges-payments.md) | fixed |
 | [A second boundary took an override past the check](proxy/boundary-decoy-passes-override.md) | fixed |
 | [A retry through a 307 with brackets got 422 from Python's clients](proxy/bracket-in-hop-gets-422.md) | fixed |
@@ -826,7 +827,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A repeated 307 said `not_processed` of a key that had taken effect](proxy/repeated-307-says-not-processed.md) | fixed |
 | [Withdrawing the job flags let a resolver end a running job](proxy/replaced-settings-end-running-job.md) | fixed |
 | [A node that had just started answered replays with STALE_VIEW](proxy/replay-at-a-starting-node.md) | fixed |
-| [A request without a token was sent after observe mode had ended](proxy/request-outwaits-observe-mode.md) | fixed |
 | [A resolver's `committed` ended a job that was still running](proxy/resolver-202-ends-running-job.md) | fixed |
 | [A resolver is asked about another path than the request had, and the certificate can then miss an effect](proxy/resolver-gets-blotted-operation.md) | fixed |
 | [A resolver's `failed` voids a write that the API had accepted with a 202](proxy/resolver-voids-accepted-job.md) | fixed |

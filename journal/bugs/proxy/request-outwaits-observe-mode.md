@@ -1,6 +1,6 @@
 # A request without a token was sent after observe mode had ended
 
-Status: fixed.
+Status: assumed.
 
 Found on a second reading of the proxies at edges. A node's yes had no end. So an edge that was paused after it sent the request whenever it woke, although `service observe off` had returned.
 At a service that allows only some calls, the whole body is read first, so any caller could choose that moment, also at a node's own proxy.

@@ -11,9 +11,9 @@ Both numbers only rise, so the suspension takes the highest that any node has he
 
 **Cost.** A suspension waits for such requests, and for a minute after an edge has died with one. `PassUnfenced` and a node's status have new fields, which are not stored. A proxy of 0.6.0 reports nothing.
 
-**Still open.** A request that gets no answer may land later: its caller hung up, it timed out, or its proxy died. Only a durable record and a person's word could end such a request, as for a permit. That has not been tried.
+**What that fix missed.** A request that got no answer could land later: its caller hung up, it timed out, or its proxy died. Only a durable record and a person's word could end such a request, as for a permit.
 The end of observe mode does not wait for requests under way, as test/cases/proxy/unfenced-call-outlasts-observe-mode.py shows.
 
-**Tests.** test/cases/proxy/unfenced-call-outlasts-suspension.py, and test/cases/proxy/unanswered-unfenced-call-outlasts-suspension.py, which is expected to fail.
+**Tests.** test/cases/proxy/unfenced-call-outlasts-suspension.py, and test/cases/proxy/unanswered-unfenced-call-outlasts-suspension.py.
 
 **Later.** The suspension of a service that has been observed [is forced](../../observe-mode.md#a-suspension-no-longer-counts-such-requests) until a person confirms the end of such requests.

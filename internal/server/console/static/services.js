@@ -35,7 +35,7 @@ function progress({ state, openPermits, observed }) {
   if (state === "draining")
     return badge("waiting", `nothing new is admitted; calls still open: ${number(openPermits)}`);
   if (state === "forced" && observed.length > 0)
-    return badge("bad", `nothing new is admitted; calls may still land, also without a token at ${observed.join(", ")}`);
+    return badge("bad", `no permit is open; requests without a token may still land at ${observed.join(", ")}`);
   if (state === "forced") return badge("bad", "nothing new is admitted; an abandoned or lost call may still land");
   if (state !== "acknowledged") return badge("waiting", "new effects may still be admitted");
   return badge("good", "nothing can commit");
