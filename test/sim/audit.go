@@ -38,6 +38,9 @@ func (w *world) audit() {
 		w.persist(root, func() bool { return root.Ended() || w.cut(root, 500) && root.Ended() })
 	})
 	w.findStops()
+	if w.plan.revokesInBulk() {
+		w.awaitFinals()
+	}
 	if w.chance(0.25) {
 		w.note("last blackout")
 		w.blackout()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/core/authority"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -42,6 +43,7 @@ type plan struct {
 	manifestLimit uint32
 	ledgerMemory  int64
 	tuning        replica.Tuning
+	pacing        authority.Pacing
 
 	latency, syncTime time.Duration
 	// linger is how long a client gathers operations into one request.

@@ -100,3 +100,10 @@ func TestSeedsThatRepair(t *testing.T) {
 func TestSeedsThatInterruptMoves(t *testing.T) {
 	runSeeds(t, FirstLeavingSeed, fixedSeeds/8, map[string]int{"fault: blackout during a move": 10})
 }
+
+func TestSeedsInBulk(t *testing.T) {
+	runSeeds(t, FirstBulkSeed, fixedSeeds/5, map[string]int{
+		"revoke in bulk: acknowledged": 300, "revoke in bulk: cut": 100, "rebind: ok": 200,
+		"certificate: pending": 20, "certificate: quiescent": 1000,
+	})
+}

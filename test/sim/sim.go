@@ -54,6 +54,8 @@ func Run(seed uint64, log io.Writer) Report {
 	random := rand.New(rand.NewPCG(seed, 0))
 	p := drawPlan(random)
 	switch {
+	case seed >= FirstBulkSeed:
+		drawBulk(&p, random)
 	case seed >= FirstSharingSeed:
 		drawSharing(&p, random)
 	case seed >= FirstLeavingSeed:
@@ -188,8 +190,9 @@ func (w *world) build() {
 func (w *world) machinesWith(archived *archive.Config) map[string]replica.Open {
 	return map[string]replica.Open{
 		topology.KindControl: archive.WithPoints(control.Open(w.initial), w.atAuthority(archived)),
-		topology.KindAuthority: authority.Open(
-			authority.Config{SigningKeyID: certificate.Authority, Archive: w.atAuthority(archived)}),
+		topology.KindAuthority: authority.Open(authority.Config{
+			SigningKeyID: certificate.Authority, Archive: w.atAuthority(archived), Pacing: w.plan.pacing,
+		}),
 		topology.KindSink: sink.Open(sink.Config{
 			Cluster: clusterID, Signers: w.signers, Atomic: map[string]service.Atomic{payments: paymentService{w}},
 			LedgerMemory: w.plan.ledgerMemory, Archive: archived,

@@ -68,6 +68,9 @@ func (w *world) sendTraffic() {
 	if w.plan.seals {
 		actions = append(actions, weighted{"jobs", 30, w.raceJobs})
 	}
+	if w.plan.revokesInBulk() {
+		actions = append(actions, weighted{"more roots", 4, w.startRun}, weighted{"many revokes", 2, w.revokeMany})
+	}
 	if w.plan.moves {
 		actions = append(actions, weighted{"old replay", 12, w.replayOld})
 	}

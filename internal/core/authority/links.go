@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/replica"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/pb"
@@ -25,10 +24,6 @@ const (
 	fewLeaves      = 8
 	leavesPerFetch = 128
 	maxFetches     = 2
-	// While more than manyRevokes wait for their acknowledgements, a fetch of many leaves waits too, until the
-	// first has been wanted for maxYield. That bounds the delay of evidence, and never its rate.
-	manyRevokes = 256
-	maxYield    = 1500 * time.Millisecond
 	// recheckEvery is how often an open leaf is asked for again. A partition also reports when one closes.
 	recheckEvery = 500 * time.Millisecond
 )
@@ -55,18 +50,30 @@ type link struct {
 	applied, sent uint64
 	// size is the most items in its next delivery.
 	size int
-	// wanted has the leaves to ask for, and open those to ask for again at recheckAt.
-	wanted, open []wantedLeaf
-	recheckAt    replica.Instant
-	watchers     []watcher
+	// lone and bulk have the leaves to ask for, and open those to ask for again at recheckAt.
+	lone, bulk leafQueue
+	open       []wantedLeaf
+	recheckAt  replica.Instant
+	// held has the fences in bulk that are on their way, and leavesAt is when bulk last began or made progress.
+	held     []wantedLeaf
+	leavesAt replica.Instant
+	watchers []watcher
 	// patient has the leaves of patient revokes, to ask for at patientFetchAt.
 	patient        []wantedLeaf
 	patientFetchAt replica.Instant
 
-	// deliveries has the calls with items that are under way, oldest first, and fetches counts those for leaves.
+	// deliveries has the calls with items that are under way, oldest first.
 	deliveries           []*delivery
-	fetches              int
 	deliveredAt, retryAt replica.Instant
+	// answerDueAt follows the first call since the last answer, or is Never.
+	answerDueAt replica.Instant
+}
+
+// leafQueue has the leaves of one pace that a partition is to be asked for.
+type leafQueue struct {
+	wanted []wantedLeaf
+	// fetches counts the calls under way.
+	fetches int
 	// refetchAt follows a fetch that brought nothing. No fence waits for it.
 	refetchAt replica.Instant
 }
@@ -85,8 +92,6 @@ type wantedLeaf struct {
 	revoke *revoke
 	// fenced is a length of the feed that includes the root's fence.
 	fenced uint64
-	// yieldsUntil is 0 for a leaf that an acknowledgement needs.
-	yieldsUntil replica.Instant
 }
 
 // watcher is a rebind that waits for the feed to be applied up to a length.
@@ -99,16 +104,27 @@ func (r *links) to(partition uint32) *link {
 	l := r.byPartition[partition]
 	if l == nil {
 		f := r.feeds.of(partition)
-		l = &link{partition: partition, feed: f, applied: f.offset, sent: f.offset, size: itemsPerDelivery}
+		l = &link{
+			partition: partition, feed: f, applied: f.offset, sent: f.offset, size: itemsPerDelivery,
+			answerDueAt: replica.Never,
+		}
 		r.byPartition[partition], r.all = l, append(r.all, l)
 	}
 	return l
 }
 
 // want has the root's fence delivered at once, and its leaf fetched.
-func (l *link) want(v *revoke, yieldsUntil replica.Instant) {
+func (l *link) want(v *revoke) {
 	l.feed.urgent = l.feed.length()
-	l.wanted = append(l.wanted, wantedLeaf{v, l.feed.length(), yieldsUntil})
+	l.lone.wanted = append(l.lone.wanted, wantedLeaf{v, l.feed.length()})
+}
+
+func (l *link) wantAgain(w wantedLeaf) {
+	q := &l.bulk
+	if w.revoke.pace == lone {
+		q = &l.lone
+	}
+	q.wanted = append(q.wanted, w)
 }
 
 // delivered returns how much of each feed its partition has applied, where the replicas could forget some.
@@ -133,13 +149,20 @@ func (r *links) step(now replica.Instant) replica.Instant {
 	r.sizeDeliveries()
 	for _, l := range r.all {
 		if len(l.open) > 0 && now >= l.recheckAt {
-			l.wanted, l.open = append(l.wanted, l.open...), nil
+			for _, w := range l.open {
+				l.wantAgain(w)
+			}
+			l.open = nil
 		}
+		r.needUnconfirmed(l)
 		for r.deliveryDue(l) <= now {
 			r.sendItems(l, now)
 		}
-		for r.fetchDue(l) <= now {
-			r.fetchLeaves(l, now)
+		for _, q := range [...]*leafQueue{&l.lone, &l.bulk} {
+			for l.fetchDue(q) <= now {
+				r.fetchLeaves(l, q, now)
+			}
+			wake = min(wake, l.fetchDue(q))
 		}
 		for l.patientFetchDue() <= now {
 			r.fetchPatiently(l, now)
@@ -147,7 +170,7 @@ func (r *links) step(now replica.Instant) replica.Instant {
 		if l.probeDue() <= now {
 			r.probe(l, now)
 		}
-		wake = min(wake, r.deliveryDue(l), r.fetchDue(l), l.patientFetchDue(), l.probeDue())
+		wake = min(wake, r.deliveryDue(l), l.patientFetchDue(), l.probeDue())
 		if len(l.open) > 0 {
 			wake = min(wake, l.recheckAt)
 		}
@@ -194,19 +217,16 @@ func (r *links) deliveryDue(l *link) replica.Instant {
 	return max(l.retryAt, min(l.deliveredAt+grantDelay, r.expectsCutsUntil()))
 }
 
-func (r *links) fetchDue(l *link) replica.Instant {
-	switch {
-	case len(l.wanted) == 0 || l.wanted[0].fenced > l.applied || l.fetches >= maxFetches:
+func (l *link) fetchDue(q *leafQueue) replica.Instant {
+	if len(q.wanted) == 0 || q.wanted[0].fenced > l.applied || q.fetches >= maxFetches {
 		return replica.Never
-	case r.revoker.unanswered > manyRevokes && len(l.wanted) > fewLeaves:
-		return max(l.refetchAt, l.wanted[0].yieldsUntil)
 	}
-	return l.refetchAt
+	return q.refetchAt
 }
 
 // takeWanted removes the next leaves whose fences are in the feed up to that length, and returns those still missing.
-func (l *link) takeWanted(length uint64) []wantedLeaf {
-	return takeLeaves(&l.wanted, length, func(v *revoke) bool { return v.lacksLeaf(l.partition) })
+func (l *link) takeWanted(q *leafQueue, length uint64) []wantedLeaf {
+	return takeLeaves(&q.wanted, length, func(v *revoke) bool { return v.lacksLeaf(l.partition) })
 }
 
 func takeLeaves(queue *[]wantedLeaf, length uint64, stillWanted func(*revoke) bool) (taken []wantedLeaf) {
@@ -231,8 +251,8 @@ func (r *links) sendItems(l *link, now replica.Instant) {
 	request := &pb.Deliver{Shard: uint32(r.group.ID), Offset: l.sent, Items: items}
 	end := l.sent + uint64(len(items))
 	var wanted []wantedLeaf
-	if len(l.wanted) <= fewLeaves {
-		wanted = l.takeWanted(end)
+	if len(l.lone.wanted) <= fewLeaves {
+		wanted = l.takeWanted(&l.lone, end)
 	}
 	d := &delivery{offset: l.sent, items: items, wanted: wanted, sentAt: now, probeAt: now + callTimeout}
 	l.sent, l.deliveries, l.deliveredAt = end, append(l.deliveries, d), now
@@ -255,7 +275,6 @@ func (r *links) endDelivery(l *link, d *delivery, answered bool) {
 	l.deliveries = slices.Delete(l.deliveries, at, at+1)
 	r.requeue(l, d.wanted)
 	if l.applied >= d.offset+uint64(len(d.items)) {
-		r.needUnconfirmed(l, d.items)
 		return
 	}
 	// Either this call failed, or one before it, in which case the items go again at once.
@@ -292,34 +311,22 @@ func (r *links) probe(l *link, now replica.Instant) {
 	})
 }
 
-// needUnconfirmed puts first the leaves of applied fences that are not confirmed, as when a reply was lost.
-func (r *links) needUnconfirmed(l *link, items []*pb.FeedItem) {
-	if len(l.wanted) <= fewLeaves {
-		return
-	}
-	var needed []wantedLeaf
-	for _, item := range items {
-		if v := r.revoker.revokes[ident.Root(item.Fence.GetRoot())]; v != nil && !v.fenced(l.partition) {
-			needed = append(needed, wantedLeaf{revoke: v, fenced: l.applied})
-		}
-	}
-	l.wanted = slices.Insert(l.wanted, 0, needed...)
-}
-
-func (r *links) fetchLeaves(l *link, now replica.Instant) {
-	few := len(l.wanted) <= fewLeaves
+func (r *links) fetchLeaves(l *link, q *leafQueue, now replica.Instant) {
+	few := q == &l.lone && len(q.wanted) <= fewLeaves
 	options := replica.CallOptions{Urgent: few, Background: !few}
-	wanted := l.takeWanted(l.applied)
+	wanted := l.takeWanted(q, l.applied)
 	if len(wanted) == 0 {
 		return
 	}
-	l.fetches, options.Timeout = l.fetches+1, timeoutFor(len(wanted))
+	q.fetches, options.Timeout = q.fetches+1, timeoutFor(len(wanted))
 	request := &pb.Deliver{Shard: uint32(r.group.ID), Offset: l.applied}
 	r.call(l, request, wanted, options, func(delivered *pb.Delivered) {
-		l.fetches--
+		q.fetches--
 		r.requeue(l, wanted)
 		if len(delivered.GetLeaves()) == 0 {
-			l.refetchAt = now + retryDelay
+			q.refetchAt = now + retryDelay
+		} else if q == &l.bulk {
+			l.leavesAt = r.leader.Now()
 		}
 	})
 }
@@ -331,7 +338,11 @@ func (r *links) call(
 	for _, w := range wanted {
 		request.Wanted = append(request.Wanted, []byte(w.revoke.root))
 	}
+	l.answerDueAt = min(l.answerDueAt, r.leader.Now()+silentAfter)
 	replica.Call(r.leader, topology.GroupID(l.partition), request, options, func(delivered *pb.Delivered, _ error) {
+		if delivered != nil {
+			l.answerDueAt = replica.Never
+		}
 		// A deposed leader of the partition may answer with less than is known, and a
 		// partition may have had more from this shard's successor.
 		l.applied = max(l.applied, min(delivered.GetApplied(), l.feed.length()))
@@ -349,7 +360,7 @@ func (r *links) requeue(l *link, asked []wantedLeaf) {
 		switch {
 		case !w.revoke.lacksLeaf(l.partition):
 		case w.revoke.leaf(l.partition) == nil:
-			l.wanted = append(l.wanted, w)
+			l.wantAgain(w)
 		default:
 			r.recheckLater(l, w)
 		}

@@ -14,33 +14,6 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// The rig's partition confirms no fence and sends no leaf, so the first roots' leaves stay wanted.
-func TestALeafThatAnAcknowledgementNeedsComesFirst(t *testing.T) {
-	g := newRig(t)
-	var last ident.Root
-	for i := range 4 * leavesPerFetch {
-		last = g.root(issuer, fmt.Sprint("r", i), 0)
-		g.child(itself(last), "c")
-		g.want(g.cut(last), "")
-	}
-	links := g.shardOf(last).role.(*role).links
-	l := links.all[0]
-	links.revoker.unanswered, l.refetchAt = manyRevokes+1, 0
-	for i := range l.wanted {
-		l.wanted[i].yieldsUntil = g.now + maxYield
-	}
-	if due := links.fetchDue(l); due != g.now+maxYield {
-		t.Errorf("other leaves do not give way to a mass revoke, or do so for good: they are due at %v", due)
-	}
-	links.needUnconfirmed(l, []*pb.FeedItem{{Grant: &pb.Grant{}}, {Fence: &pb.Fence{Root: []byte(last)}}})
-	if due := links.fetchDue(l); due > g.now {
-		t.Errorf("the needed leaf waits until %v", due)
-	}
-	if first := l.takeWanted(l.applied)[0].revoke.root; first != last {
-		t.Errorf("%s comes first", first)
-	}
-}
-
 func TestAFetchThatBringsNoLeafDelaysNoFence(t *testing.T) {
 	g := newRig(t)
 	first, second := g.root(issuer, "first", 0), g.root(issuer, "second", 0)

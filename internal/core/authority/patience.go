@@ -36,7 +36,7 @@ func (r *revoker) hurry(roots ...ident.Root) {
 	for _, root := range roots {
 		if r.patient[root] {
 			delete(r.patient, root)
-			r.wantLeaves(r.revokes[root], r.leader.Now()+maxYield)
+			r.wantLeaves(r.revokes[root])
 		}
 	}
 }

@@ -43,6 +43,10 @@ type revoker struct {
 	archivist      interface{ Suspicion() error }
 	evidenceWindow window
 	links          *links
+	// cuts and bulk pace mass revokes (bulkcuts.go and bulkleaves.go).
+	pacing Pacing
+	cuts   bulkCuts
+	bulk   bulkLeaves
 	// revokes has every root that is cut and not final.
 	revokes map[ident.Root]*revoke
 	// patient has those that are patient (patience.go), and patientWindow holds their evidence.
@@ -50,8 +54,6 @@ type revoker struct {
 	patientWindow window
 	// partial has those that are partial stops.
 	partial []*revoke
-	// unanswered counts those that are not acknowledged.
-	unanswered int
 	// changed has the revokes with news that step has yet to act on.
 	changed  []*revoke
 	waiters  map[ident.Root][]*waiter
@@ -73,6 +75,9 @@ type revoke struct {
 	// stop is nil for a root.
 	stop  *pb.StopRecord
 	state revokeState
+	pace  pace
+	// carriers is the size of its manifest.
+	carriers int
 	// patience is the state's timer, if it has one.
 	patience *timer
 	evidence
@@ -112,7 +117,7 @@ func (r *revoker) resume() {
 		return cmp.Compare(r.root(a).Cut.Index, r.root(b).Cut.Index)
 	})
 	for _, root := range roots {
-		r.begin(root, true)
+		r.begin(root, 1, true)
 	}
 }
 
@@ -125,16 +130,26 @@ func explainsNoConfirmation(leaf *pb.PartitionLeaf) bool {
 func (r *revoker) takeCut(c *pb.Cut, done func(result)) {
 	decide(r.loop, func() (result, bool) { return r.planCut(c) }, done, func() {
 		r.expectCuts(len(c.Roots))
-		r.submitNow(&pb.ShardEntry{Command: &pb.ShardEntry_Cut{Cut: c}}, cutCost*len(c.Roots), done)
+		entry, cost := &pb.ShardEntry{Command: &pb.ShardEntry_Cut{Cut: c}}, cutCost*len(c.Roots)
+		if len(c.Roots) <= r.pacing.LoneRoots || r.leader.Suspect() { // A suspect shard delivers no fence.
+			r.submitNow(entry, cost, done)
+			return
+		}
+		r.cuts.add(c.Roots, r.leader.Now(), func(applied func(replica.Instant)) {
+			r.submitNow(entry, cost, func(res result) {
+				applied(r.leader.Now())
+				done(res)
+			})
+		})
 	})
 }
 
-// begin starts on a root that this leader has cut, or that it has inherited.
-func (r *revoker) begin(root ident.Root, inherited bool) {
+// begin starts on a root that this leader has cut, as one of so many, or that it has inherited.
+func (r *revoker) begin(root ident.Root, together int, inherited bool) {
 	record := r.root(root)
 	v := &revoke{
 		root: root, evidence: r.evidenceOf(root), partitions: record.Partitions, shared: r.sharedCarriers(root, record),
-		behind: rootBehind(root, record.Stop),
+		behind: rootBehind(root, record.Stop), carriers: int(record.Carriers),
 	}
 	if record.Stop != nil {
 		v.stop, v.stopIndex = record.Stop, record.Cut.Index
@@ -158,16 +173,15 @@ func (r *revoker) begin(root ident.Root, inherited bool) {
 		r.enter(v, confirming)
 	}
 	r.revokes[root] = v
-	if !hasAnswer(v.state) {
-		r.unanswered++
-	}
 	switch {
-	case inherited: // Its fences may be applied, and then only its leaves can say so.
-		r.wantLeaves(v, 0)
-	case mayBePatient(v, record):
+	case !inherited && mayBePatient(v, record):
 		r.beginPatiently(v)
+	case r.goesAlone(v, together):
+		r.wantLeaves(v)
+	case inherited: // Its fences may be applied, and then only its leaves can say so.
+		r.queueForLot(v)
 	default:
-		r.wantLeaves(v, r.leader.Now()+maxYield)
+		r.beginInBulk(v)
 	}
 	// Among many revokes, an answer would be too old by the time that the root has drained.
 	if len(v.shared) > len(v.Releases) && r.pressing() <= maxNaming {
@@ -180,9 +194,9 @@ func (r *revoker) begin(root ident.Root, inherited bool) {
 	r.touch(v)
 }
 
-func (r *revoker) wantLeaves(v *revoke, yieldsUntil replica.Instant) {
+func (r *revoker) wantLeaves(v *revoke) {
 	for _, partition := range v.partitions {
-		r.links.to(partition).want(v, yieldsUntil)
+		r.links.to(partition).want(v)
 	}
 }
 
@@ -238,14 +252,19 @@ func (r *revoker) gather(leaves []*pb.PartitionLeaf) {
 
 // step acts on the news about revokes, and submits what has become due. It returns when it has more to do.
 func (r *revoker) step(now replica.Instant) replica.Instant {
-	prompt, bulk, patient := r.newProgress(nil), r.newProgress(&r.evidenceWindow), r.newProgress(&r.patientWindow)
+	prompt, alone := r.newProgress(nil), r.newProgress(&r.evidenceWindow)
+	bulk, patient := r.newProgress(&r.bulk.window), r.newProgress(&r.patientWindow)
 	for len(r.changed) > 0 {
 		v := r.changed[0]
 		r.changed[0], r.changed, v.inChanged = nil, r.changed[1:], false
-		if r.patient[v.root] {
-			r.advance(v, prompt, patient)
-		} else if v.state != final {
+		switch {
+		case v.state == final:
+		case v.pace != lone:
 			r.advance(v, prompt, bulk)
+		case r.patient[v.root]:
+			r.advance(v, prompt, patient)
+		default:
+			r.advance(v, prompt, alone)
 		}
 	}
 	if now >= r.trimAt {
@@ -253,6 +272,7 @@ func (r *revoker) step(now replica.Instant) replica.Instant {
 		prompt.Applied = r.links.delivered()
 	}
 	prompt.submit(nil)
+	alone.submit(nil)
 	bulk.submit(nil)
 	patient.submit(nil)
 	r.answerWoken()

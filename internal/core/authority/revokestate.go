@@ -78,9 +78,6 @@ func (r *revoker) become(v *revoke, next revokeState) {
 	if next != final && !slices.Contains(revokeStates[v.state].next, next) {
 		panic(fmt.Sprintf("authority: the revoke of %s goes from %s to %s", v.root, v.state, next))
 	}
-	if hasAnswer(next) && !hasAnswer(v.state) {
-		r.unanswered--
-	}
 	r.enter(v, next)
 	if hasAnswer(next) {
 		r.wake(v)
@@ -111,6 +108,9 @@ func (r *revoker) advance(v *revoke, prompt, bulk *progress) {
 		r.become(v, announced)
 	}
 	complete := drained && v.allClosed(v.partitions)
+	if v.pace == held && drained {
+		r.queueForLot(v)
+	}
 	// Without a confirmation, an acknowledgement would need all the leaves, though not their signatures.
 	mayLeaveOutLeaves := drained && (slices.Contains(v.confirmed, true) || v.hasInterim()) && !v.hasAbandoned() &&
 		!wholeIsForced

@@ -36,7 +36,7 @@ func (a *Server) GetCertificate(
 	if err != nil {
 		return nil, err
 	}
-	response, err := a.newestCertificate(ctx, detail)
+	response, err := a.newestCertificate(ctx, a.renders, detail)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func (a *Server) GetCertificateRevision(
 	if err != nil {
 		return nil, err
 	}
-	response, err := a.render(detail, r.Revision)
+	response, err := a.render(a.renders, detail, r.Revision)
 	if err != nil {
 		return nil, err
 	}
@@ -80,11 +80,13 @@ func (a *Server) certifier() authority.Certifier {
 	return authority.Certifier{Cluster: a.cluster, Signers: a.config.Signers, Active: a.config.ActiveSigner}
 }
 
-func (a *Server) render(detail *pb.RootDetail, revision uint32) (*apiv1.GetCertificateResponse, error) {
+func (a *Server) render(
+	pool renderPool, detail *pb.RootDetail, revision uint32,
+) (*apiv1.GetCertificateResponse, error) {
 	certifier := a.certifier()
-	certifier.Room = <-a.renders
+	certifier.Room = <-pool
 	response, unstored, err := certifier.Render(detail, revision)
-	a.renders <- certifier.Room
+	pool <- certifier.Room
 	if unstored != nil {
 		a.unstored.add(unstored)
 	}
@@ -92,13 +94,13 @@ func (a *Server) render(detail *pb.RootDetail, revision uint32) (*apiv1.GetCerti
 }
 
 func (a *Server) newestCertificate(
-	ctx context.Context, detail *pb.RootDetail,
+	ctx context.Context, pool renderPool, detail *pb.RootDetail,
 ) (*apiv1.GetCertificateResponse, error) {
 	detail, err := a.withAmendments(ctx, detail)
 	if err != nil {
 		return nil, err
 	}
-	return a.render(detail, authority.NewestRevision(detail))
+	return a.render(pool, detail, authority.NewestRevision(detail))
 }
 
 // withAmendments has the shard store a revision for the amendments that the RootDetail lacks, and reads it again.

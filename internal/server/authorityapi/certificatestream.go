@@ -46,6 +46,7 @@ func (a *Server) StreamCertificates(
 	})
 	defer stream.close()
 	roots := distinct(rootsOf(r.Roots))
+	stream.roots.Store(int64(len(roots)))
 	return eachChunk(a.config.Caller.Map(), roots, ident.Root.Slot, len(roots), func(c chunk[ident.Root]) error {
 		return stream.end(stream.follow(c.shard, &rootQueue{roots: c.items}))
 	})
@@ -61,6 +62,8 @@ type certificateStream struct {
 	close func()
 	// until, if set, is when the stream stops waiting for certificates that are not final.
 	until time.Time
+	// roots counts those whose certificates it has come to owe.
+	roots atomic.Int64
 
 	sending sync.Mutex
 	write   func(*apiv1.RevokeEvent) error
@@ -174,7 +177,7 @@ func timingAt(reply *pb.RootDetails, i int) *apiv1.RevokeTiming {
 func (s *certificateStream) renderAndSend(ctx context.Context, detail *pb.RootDetail, took *apiv1.RevokeTiming) error {
 	stack.Grow()
 	watch := timing.Start(1)
-	c, err := s.newestCertificate(ctx, detail)
+	c, err := s.newestCertificate(ctx, s.poolFor(int(s.roots.Load())), detail)
 	if err != nil {
 		return err
 	}

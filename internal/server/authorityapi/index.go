@@ -145,7 +145,7 @@ func (a *Server) signIndex(
 			if err != nil {
 				return err
 			}
-			final, err := a.newestCertificate(failed, detail)
+			final, err := a.newestCertificate(failed, a.bulkRenders, detail)
 			if err != nil {
 				return err
 			}

@@ -55,6 +55,7 @@ func (s *revokeStream) report(shard *topology.Group, states []*apiv1.Revocation)
 	if s.end(s.send(&apiv1.RevokeEvent{Revocations: states})) != nil {
 		return
 	}
+	s.roots.Add(int64(len(states)))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.queues[shard.ID] == nil {

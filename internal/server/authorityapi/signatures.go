@@ -111,7 +111,7 @@ func (a *Server) signAll(ctx context.Context, shard *topology.Group, roots []ide
 			if len(detail.Revisions) > 0 {
 				continue
 			}
-			if _, err := a.render(detail, 0); err != nil {
+			if _, err := a.render(a.bulkRenders, detail, 0); err != nil {
 				a.config.Log.Error("a final certificate cannot be signed",
 					"root", spellEpoch(detail.Root.Revocation), "error", err)
 			}

@@ -1,0 +1,225 @@
+package authority
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rootfence/rootfence/ident"
+	"github.com/rootfence/rootfence/internal/replica"
+)
+
+// A revoke is in bulk if it was cut with many others. Its fences go at once, and confirmations acknowledge it. Its
+// leaves are fetched in lots, from all partitions at the same time, and no faster than the log takes them. So the
+// leader holds a few lots of evidence however many roots are revoked, and a lone revoke passes all of them.
+// Like patience, this changes only when each step is taken.
+
+// Pacing says how a shard divides up mass revokes. Only tests set it, to reach that code with few roots.
+type Pacing struct {
+	// LoneRoots is the most roots in a cut that is not in bulk.
+	LoneRoots int
+	// CutsUnderWay is how many roots in bulk may be on their way from their cut to their fences.
+	CutsUnderWay int
+	// LotBytes is about the most evidence that is fetched together.
+	LotBytes int
+}
+
+var defaultPacing = Pacing{LoneRoots: 8, CutsUnderWay: 512, LotBytes: 768 << 10}
+
+const (
+	// Each lone root adds loneDebt to a debt that time pays off. While that is above the debt of loneBurst of the
+	// largest lone cuts, they are so many that they go in bulk too.
+	loneDebt, loneBurst = time.Millisecond, 32
+	// emptyLeafBytes is the size of a signed leaf without tallies.
+	emptyLeafBytes = 600
+	// maxYield is how long evidence gives way to cuts in bulk. That bounds its delay, and never its rate.
+	maxYield = 1500 * time.Millisecond
+	// Lots go on without a partition that has answered nothing for silentAfter, or with no leaf for barrenAfter.
+	silentAfter, barrenAfter = 500 * time.Millisecond, 5 * time.Second
+)
+
+// pace says when a revoke's leaves are asked for.
+type pace uint8
+
+const (
+	// lone: at once, or as patience.go has it.
+	lone pace = iota
+	// held: it is in bulk, and waits for its confirmations and releases.
+	held
+	// queued: it waits for a lot.
+	queued
+	// fetched: its lot has begun.
+	fetched
+)
+
+// bulkLeaves has the revokes in bulk that wait for their leaves to be fetched.
+type bulkLeaves struct {
+	// needed has those that cannot drain without leaves. They go ahead of the drained ones.
+	needed, drained []*revoke
+	// drainedSince is when drained was last empty.
+	drainedSince replica.Instant
+	// deferred has those that a silent partition would keep from becoming final, until retryAt.
+	deferred []*revoke
+	retryAt  replica.Instant
+	// window holds their evidence on its way into the log.
+	window window
+	// lonePaidAt is when the debt of the lone revokes is paid off.
+	lonePaidAt replica.Instant
+}
+
+// goesAlone decides whether a revoke, of which so many were cut together, is a lone one.
+func (r *revoker) goesAlone(v *revoke, together int) bool {
+	now := r.leader.Now()
+	paidAt := max(r.bulk.lonePaidAt, now) + loneDebt
+	if together > r.pacing.LoneRoots || paidAt > now+time.Duration(loneBurst*r.pacing.LoneRoots)*loneDebt {
+		return v.stop != nil
+	}
+	r.bulk.lonePaidAt = paidAt
+	return true
+}
+
+// beginInBulk is wantLeaves for a revoke in bulk that this leader has cut.
+func (r *revoker) beginInBulk(v *revoke) {
+	v.pace = held
+	for _, partition := range v.partitions {
+		l := r.links.to(partition)
+		l.feed.urgent = l.feed.length()
+		l.held = append(l.held, wantedLeaf{v, l.feed.length()})
+	}
+}
+
+func (r *revoker) queueForLot(v *revoke) {
+	b := &r.bulk
+	if v.pace = queued; !v.state.acknowledged() && !v.drainedEverywhere() {
+		b.needed = append(b.needed, v)
+		return
+	}
+	if b.drained = append(b.drained, v); len(b.drained) == 1 {
+		b.drainedSince = r.leader.Now()
+	}
+}
+
+// takeOutOfBulk makes a lone revoke of one whose evidence somebody asks for by itself, and reports whether it did.
+func (r *revoker) takeOutOfBulk(root ident.Root) bool {
+	v := r.revokes[root]
+	if v == nil || v.pace != held && v.pace != queued {
+		return false
+	}
+	v.pace = lone
+	r.wantLeaves(v)
+	return true
+}
+
+// startLot begins the next lot if there is room for it, and returns when to look again.
+func (r *revoker) startLot(now replica.Instant) replica.Instant {
+	b, wake := &r.bulk, replica.Never
+	if len(b.deferred) > 0 && now >= b.retryAt {
+		for _, v := range b.deferred {
+			if v.pace == queued && v.state != final {
+				r.queueForLot(v)
+			}
+		}
+		b.deferred = nil
+	}
+	if len(b.needed)+len(b.drained) > 0 {
+		if wake = r.nextLotDue(); wake <= now {
+			r.fillLot(now)
+			wake = now // The links' next step fetches it.
+		}
+	}
+	if len(b.deferred) > 0 {
+		wake = min(wake, b.retryAt)
+	}
+	return wake
+}
+
+// nextLotDue waits until the last lot has been asked for everywhere, and no evidence waits for the log.
+func (r *revoker) nextLotDue() (due replica.Instant) {
+	if len(r.bulk.window.waiting) > 0 {
+		return replica.Never
+	}
+	if len(r.bulk.needed) == 0 {
+		due = r.drainedYieldUntil()
+	}
+	for _, l := range r.links.all {
+		if len(l.bulk.wanted) > 0 {
+			due = max(due, min(l.answerDueAt, l.leavesAt+barrenAfter))
+		}
+	}
+	return due
+}
+
+func (r *revoker) drainedYieldUntil() replica.Instant {
+	if r.cuts.idle() {
+		return 0
+	}
+	return r.bulk.drainedSince + maxYield
+}
+
+func (r *revoker) fillLot(now replica.Instant) {
+	b := &r.bulk
+	for roots, size := 0, 0; roots < leavesPerFetch && size < r.pacing.LotBytes; {
+		queue := &b.needed
+		if len(*queue) == 0 {
+			if queue = &b.drained; len(*queue) == 0 || now < r.drainedYieldUntil() {
+				return
+			}
+		}
+		v := (*queue)[0]
+		(*queue)[0], *queue = nil, (*queue)[1:]
+		switch {
+		case v.pace != queued || v.state == final:
+		case r.waitsForSilentPartition(v, now):
+			if b.deferred = append(b.deferred, v); len(b.deferred) == 1 {
+				b.retryAt = now + recheckEvery
+			}
+		default:
+			v.pace = fetched
+			for _, partition := range v.partitions {
+				r.links.to(partition).wantInBulk(v, now)
+			}
+			roots, size = roots+1, size+len(v.partitions)*(emptyLeafBytes+v.carriers/2)
+		}
+	}
+}
+
+// waitsForSilentPartition reports that the other partitions' leaves would only take memory: they could not make the
+// revoke final, acknowledge it, or release a carrier that another revoke waits for.
+func (r *revoker) waitsForSilentPartition(v *revoke, now replica.Instant) bool {
+	return slices.ContainsFunc(v.partitions, func(partition uint32) bool {
+		l := r.links.to(partition)
+		return l.owesLeaves() && l.isSilent(now) && (v.state.acknowledged() || len(v.shared) == 0 && !v.fenced(partition))
+	})
+}
+
+// isSilent reports a partition that has long been called, and has answered nothing.
+func (l *link) isSilent(now replica.Instant) bool { return now >= l.answerDueAt }
+
+func (l *link) owesLeaves() bool { return len(l.bulk.wanted)+l.bulk.fetches > 0 }
+
+func (l *link) wantInBulk(v *revoke, now replica.Instant) {
+	if !v.lacksLeaf(l.partition) {
+		return
+	}
+	if !l.owesLeaves() {
+		l.leavesAt = now
+	}
+	fenced := l.applied
+	if !v.fenced(l.partition) {
+		fenced, l.feed.urgent = l.feed.length(), l.feed.length()
+	}
+	l.bulk.wanted = append(l.bulk.wanted, wantedLeaf{v, fenced})
+}
+
+// needUnconfirmed queues the held revokes whose fences can no longer be confirmed with a delivery, as when a permit
+// was open or a reply was lost.
+func (r *links) needUnconfirmed(l *link) {
+	answered := l.applied
+	for _, d := range l.deliveries {
+		answered = min(answered, d.offset)
+	}
+	for ; len(l.held) > 0 && l.held[0].fenced <= answered; l.held[0], l.held = (wantedLeaf{}), l.held[1:] {
+		if v := l.held[0].revoke; v.pace == held && !v.confirmedAt(l.partition) && !v.closed(l.partition) {
+			r.revoker.queueForLot(v)
+		}
+	}
+}
