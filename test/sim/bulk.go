@@ -21,7 +21,7 @@ func drawBulk(p *plan, random *rand.Rand) {
 		p.stops = random.IntN(2) == 0
 	}
 	p.pacing = authority.Pacing{
-		LoneRoots: oneOf(random, 0, 0, 1), CutsUnderWay: oneOf(random, 1, 4), LotBytes: oneOf(random, 1, 4<<10),
+		LoneRoots: oneOf(random, 0, 0, 1), FencesUnderWay: oneOf(random, 1, 32), LotBytes: oneOf(random, 1, 4<<10),
 	}
 }
 

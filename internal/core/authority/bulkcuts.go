@@ -18,13 +18,16 @@ const (
 	maxCutWait = 750 * time.Millisecond
 	// A lot waits for its slower partitions twice as long as the first took, but at least leastStraggling, and never
 	// for more than maxLotWait. So a slow or silent partition holds up no fence of another.
-	leastStraggling, maxLotWait = 10 * time.Millisecond, 500 * time.Millisecond
+	leastStraggling, maxLotWait = 10 * time.Millisecond, 2 * time.Second
+	// A root weighs a fence for each of its services, and at least fencesPerCut, which take as long as its cut.
+	fencesPerCut = 8
 )
 
 // bulkCuts has the cuts of many roots take turns.
 type bulkCuts struct {
+	records
 	links *links
-	// limit is how many roots may be under way, but for the last lot's.
+	// limit bounds the weight of the lots under way, but for the last.
 	limit, underWay int
 	waiting, lots   []*cutLot
 	// uncut has, for each root whose cut is not applied yet, the first lot that names it.
@@ -34,6 +37,7 @@ type bulkCuts struct {
 // cutLot is one cut, from its request until its fences are applied.
 type cutLot struct {
 	roots  [][]byte
+	weight int
 	submit func(applied func(now replica.Instant))
 	// overtaken has the work that goes on once it is cut.
 	overtaken []func()
@@ -55,6 +59,7 @@ func (b *bulkCuts) add(roots [][]byte, now replica.Instant, submit func(applied 
 	lot := &cutLot{roots: roots, submit: submit, until: now + maxCutWait}
 	b.waiting = append(b.waiting, lot)
 	for _, key := range roots {
+		lot.weight += max(len(b.peek(viewRoot(key)).Services), fencesPerCut)
 		if b.uncut[viewRoot(key)] == nil {
 			b.uncut[viewRoot(key)] = lot
 		}
@@ -67,6 +72,7 @@ func (b *bulkCuts) idle() bool { return b.underWay == 0 && len(b.waiting) == 0 }
 func (b *bulkCuts) step(now replica.Instant) replica.Instant {
 	wake := replica.Never
 	b.lots = slices.DeleteFunc(b.lots, func(lot *cutLot) bool {
+		lot.fences = slices.DeleteFunc(lot.fences, func(m feedMark) bool { return m.link.isSilent(now) })
 		before := len(lot.fences)
 		if lot.fences = slices.DeleteFunc(lot.fences, feedMark.isApplied); len(lot.fences) < before {
 			lot.until = min(lot.until, now+max(2*(now-lot.cutAt), leastStraggling))
@@ -75,7 +81,7 @@ func (b *bulkCuts) step(now replica.Instant) replica.Instant {
 			wake = min(wake, lot.until)
 			return false
 		}
-		b.underWay -= len(lot.roots)
+		b.underWay -= lot.weight
 		return true
 	})
 	for len(b.waiting) > 0 {
@@ -83,7 +89,7 @@ func (b *bulkCuts) step(now replica.Instant) replica.Instant {
 		if b.underWay >= b.limit && now < lot.until {
 			return min(wake, lot.until)
 		}
-		b.waiting[0], b.waiting, b.underWay = nil, b.waiting[1:], b.underWay+len(lot.roots)
+		b.waiting[0], b.waiting, b.underWay = nil, b.waiting[1:], b.underWay+lot.weight
 		lot.submit(func(now replica.Instant) { b.awaitFences(lot, now) })
 	}
 	return wake
@@ -100,7 +106,7 @@ func (b *bulkCuts) awaitFences(lot *cutLot, now replica.Instant) {
 		resume()
 	}
 	for _, l := range b.links.all {
-		if mark := (feedMark{l, l.feed.urgent}); !mark.isApplied() && !l.isSilent(now) {
+		if mark := (feedMark{l, l.feed.urgent}); !mark.isApplied() {
 			lot.fences = append(lot.fences, mark)
 		}
 	}

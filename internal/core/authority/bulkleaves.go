@@ -17,13 +17,13 @@ import (
 type Pacing struct {
 	// LoneRoots is the most roots in a cut that is not in bulk.
 	LoneRoots int
-	// CutsUnderWay is how many roots in bulk may be on their way from their cut to their fences.
-	CutsUnderWay int
+	// FencesUnderWay is about how many fences in bulk may be on their way, from their cut to their partitions.
+	FencesUnderWay int
 	// LotBytes is about the most evidence that is fetched together.
 	LotBytes int
 }
 
-var defaultPacing = Pacing{LoneRoots: 8, CutsUnderWay: 512, LotBytes: 768 << 10}
+var defaultPacing = Pacing{LoneRoots: 8, FencesUnderWay: 6144, LotBytes: 512 << 10}
 
 const (
 	// Each lone root adds loneDebt to a debt that time pays off. While that is above the debt of loneBurst of the
@@ -33,8 +33,12 @@ const (
 	emptyLeafBytes = 600
 	// maxYield is how long evidence gives way to cuts in bulk. That bounds its delay, and never its rate.
 	maxYield = 1500 * time.Millisecond
-	// Lots go on without a partition that has answered nothing for silentAfter, or with no leaf for barrenAfter.
-	silentAfter, barrenAfter = 500 * time.Millisecond, 5 * time.Second
+	// After a lot, the next waits restPerByte for each of its bytes, times the square of the node's crowding. So
+	// evidence and certificates take the cores that are idle, and under one for each shard where none are.
+	restPerByte, maxCrowding = 25 * time.Nanosecond, 3
+	// Lots go on without a partition that has answered nothing for silentAfter. One that answers, and lacks
+	// some leaf, holds up each lot for at most maxLotGap.
+	silentAfter, maxLotGap = 500 * time.Millisecond, time.Second
 )
 
 // pace says when a revoke's leaves are asked for.
@@ -62,6 +66,8 @@ type bulkLeaves struct {
 	retryAt  replica.Instant
 	// window holds their evidence on its way into the log.
 	window window
+	// begunAt is when the last lot began, and restUntil when the next may if its revokes have drained.
+	begunAt, restUntil replica.Instant
 	// lonePaidAt is when the debt of the lone revokes is paid off.
 	lonePaidAt replica.Instant
 }
@@ -142,7 +148,7 @@ func (r *revoker) nextLotDue() (due replica.Instant) {
 	}
 	for _, l := range r.links.all {
 		if len(l.bulk.wanted) > 0 {
-			due = max(due, min(l.answerDueAt, l.leavesAt+barrenAfter))
+			due = max(due, min(l.answerDueAt, r.bulk.begunAt+maxLotGap))
 		}
 	}
 	return due
@@ -150,18 +156,25 @@ func (r *revoker) nextLotDue() (due replica.Instant) {
 
 func (r *revoker) drainedYieldUntil() replica.Instant {
 	if r.cuts.idle() {
+		return r.bulk.restUntil
+	}
+	return max(r.bulk.restUntil, r.bulk.drainedSince+maxYield)
+}
+
+func (r *revoker) crowding() float64 {
+	if r.config.Crowding == nil {
 		return 0
 	}
-	return r.bulk.drainedSince + maxYield
+	return min(r.config.Crowding(), maxCrowding)
 }
 
 func (r *revoker) fillLot(now replica.Instant) {
-	b := &r.bulk
-	for roots, size := 0, 0; roots < leavesPerFetch && size < r.pacing.LotBytes; {
+	b, size := &r.bulk, 0
+	for roots := 0; roots < leavesPerFetch && size < r.pacing.LotBytes; {
 		queue := &b.needed
 		if len(*queue) == 0 {
 			if queue = &b.drained; len(*queue) == 0 || now < r.drainedYieldUntil() {
-				return
+				break
 			}
 		}
 		v := (*queue)[0]
@@ -175,10 +188,13 @@ func (r *revoker) fillLot(now replica.Instant) {
 		default:
 			v.pace = fetched
 			for _, partition := range v.partitions {
-				r.links.to(partition).wantInBulk(v, now)
+				r.links.to(partition).wantInBulk(v)
 			}
 			roots, size = roots+1, size+len(v.partitions)*(emptyLeafBytes+v.carriers/2)
 		}
+	}
+	if crowding := r.crowding(); size > 0 {
+		b.begunAt, b.restUntil = now, now+time.Duration(float64(size)*crowding*crowding)*restPerByte
 	}
 }
 
@@ -196,12 +212,9 @@ func (l *link) isSilent(now replica.Instant) bool { return now >= l.answerDueAt 
 
 func (l *link) owesLeaves() bool { return len(l.bulk.wanted)+l.bulk.fetches > 0 }
 
-func (l *link) wantInBulk(v *revoke, now replica.Instant) {
+func (l *link) wantInBulk(v *revoke) {
 	if !v.lacksLeaf(l.partition) {
 		return
-	}
-	if !l.owesLeaves() {
-		l.leavesAt = now
 	}
 	fenced := l.applied
 	if !v.fenced(l.partition) {
@@ -210,16 +223,30 @@ func (l *link) wantInBulk(v *revoke, now replica.Instant) {
 	l.bulk.wanted = append(l.bulk.wanted, wantedLeaf{v, fenced})
 }
 
-// needUnconfirmed queues the held revokes whose fences can no longer be confirmed with a delivery, as when a permit
-// was open or a reply was lost.
-func (r *links) needUnconfirmed(l *link) {
+// recheckUnconfirmed keeps track of the fences in bulk that can no longer be confirmed with a delivery, as when a
+// permit was open or a reply was lost. In the first case the partition sends the leaf by itself.
+func (r *links) recheckUnconfirmed(l *link) {
 	answered := l.applied
 	for _, d := range l.deliveries {
 		answered = min(answered, d.offset)
 	}
 	for ; len(l.held) > 0 && l.held[0].fenced <= answered; l.held[0], l.held = (wantedLeaf{}), l.held[1:] {
-		if v := l.held[0].revoke; v.pace == held && !v.confirmedAt(l.partition) && !v.closed(l.partition) {
-			r.revoker.queueForLot(v)
+		if w := l.held[0]; !w.revoke.confirmedAt(l.partition) {
+			r.recheckLater(l, w)
 		}
+	}
+}
+
+// wantAgain asks for a leaf that has not come, or was open. If a held revoke has no leaf from one partition,
+// it probably has none from the others, and so may be one of thousands.
+func (r *links) wantAgain(l *link, w wantedLeaf) {
+	switch v := w.revoke; {
+	case !v.lacksLeaf(l.partition):
+	case v.pace == lone:
+		l.lone.wanted = append(l.lone.wanted, w)
+	case v.pace == fetched || v.leaf(l.partition) != nil:
+		l.bulk.wanted = append(l.bulk.wanted, w)
+	case v.pace == held:
+		r.revoker.queueForLot(v)
 	}
 }

@@ -54,9 +54,8 @@ type link struct {
 	lone, bulk leafQueue
 	open       []wantedLeaf
 	recheckAt  replica.Instant
-	// held has the fences in bulk that are on their way, and leavesAt is when bulk last began or made progress.
+	// held has the fences in bulk that are on their way.
 	held     []wantedLeaf
-	leavesAt replica.Instant
 	watchers []watcher
 	// patient has the leaves of patient revokes, to ask for at patientFetchAt.
 	patient        []wantedLeaf
@@ -119,14 +118,6 @@ func (l *link) want(v *revoke) {
 	l.lone.wanted = append(l.lone.wanted, wantedLeaf{v, l.feed.length()})
 }
 
-func (l *link) wantAgain(w wantedLeaf) {
-	q := &l.bulk
-	if w.revoke.pace == lone {
-		q = &l.lone
-	}
-	q.wanted = append(q.wanted, w)
-}
-
 // delivered returns how much of each feed its partition has applied, where the replicas could forget some.
 func (r *links) delivered() map[uint32]uint64 {
 	applied := map[uint32]uint64{}
@@ -150,11 +141,11 @@ func (r *links) step(now replica.Instant) replica.Instant {
 	for _, l := range r.all {
 		if len(l.open) > 0 && now >= l.recheckAt {
 			for _, w := range l.open {
-				l.wantAgain(w)
+				r.wantAgain(l, w)
 			}
 			l.open = nil
 		}
-		r.needUnconfirmed(l)
+		r.recheckUnconfirmed(l)
 		for r.deliveryDue(l) <= now {
 			r.sendItems(l, now)
 		}
@@ -325,8 +316,6 @@ func (r *links) fetchLeaves(l *link, q *leafQueue, now replica.Instant) {
 		r.requeue(l, wanted)
 		if len(delivered.GetLeaves()) == 0 {
 			q.refetchAt = now + retryDelay
-		} else if q == &l.bulk {
-			l.leavesAt = r.leader.Now()
 		}
 	})
 }
@@ -360,7 +349,7 @@ func (r *links) requeue(l *link, asked []wantedLeaf) {
 		switch {
 		case !w.revoke.lacksLeaf(l.partition):
 		case w.revoke.leaf(l.partition) == nil:
-			l.wantAgain(w)
+			r.wantAgain(l, w)
 		default:
 			r.recheckLater(l, w)
 		}

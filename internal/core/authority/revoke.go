@@ -135,6 +135,7 @@ func (r *revoker) takeCut(c *pb.Cut, done func(result)) {
 			r.submitNow(entry, cost, done)
 			return
 		}
+		r.crowding() // The meter then has a figure when the first lot needs one.
 		r.cuts.add(c.Roots, r.leader.Now(), func(applied func(replica.Instant)) {
 			r.submitNow(entry, cost, func(res result) {
 				applied(r.leader.Now())

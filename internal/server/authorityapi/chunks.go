@@ -35,7 +35,7 @@ func eachChunk[T any](m *topology.Map, items []T, slotOf func(T) ident.Slot, siz
 
 // chunksAtOnce is how many of one call's changes a shard gets at a time. With more, the last ones would use up their
 // retries behind the call's own first ones.
-const chunksAtOnce = 4
+const chunksAtOnce = 2
 
 // turns has a call's chunks wait for their shards. It is nil for a call so small that none need wait.
 type turns map[*topology.Group]*shardTurns

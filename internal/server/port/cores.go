@@ -1,11 +1,13 @@
 package port
 
 import (
-	"os"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/procfs"
+
+	"github.com/rootfence/rootfence/internal/base/crowding"
 )
 
 var (
@@ -17,28 +19,20 @@ var (
 
 // cores exports what Linux says of the machine's processors. Elsewhere it exports nothing.
 type cores struct {
-	mu sync.Mutex
-	// waits has each thread's total at the last scrape, so that the sum does not fall when a thread ends.
-	waits  map[int]uint64
-	waited uint64
+	mu      sync.Mutex
+	threads crowding.Threads
+	waited  time.Duration
 }
 
 func (c *cores) collect(out chan<- prometheus.Metric) {
 	for mode, seconds := range readCoreModes() {
 		out <- prometheus.MustNewConstMetric(coreTime, prometheus.CounterValue, seconds, mode)
 	}
-	threads, _ := procfs.AllThreads(os.Getpid()) // Without them there is no figure.
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	waits := map[int]uint64{}
-	for _, thread := range threads {
-		if stat, err := thread.Schedstat(); err == nil {
-			waits[thread.PID] = stat.WaitingNanoseconds
-			c.waited += stat.WaitingNanoseconds - min(c.waits[thread.PID], stat.WaitingNanoseconds)
-		}
-	}
-	if c.waits = waits; len(waits) > 0 {
-		out <- prometheus.MustNewConstMetric(coreWait, prometheus.CounterValue, float64(c.waited)/1e9)
+	if times, known := c.threads.Since(); known {
+		c.waited += times.Waited
+		out <- prometheus.MustNewConstMetric(coreWait, prometheus.CounterValue, c.waited.Seconds())
 	}
 }
 
