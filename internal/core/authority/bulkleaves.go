@@ -203,7 +203,8 @@ func (r *revoker) fillLot(now replica.Instant) {
 func (r *revoker) waitsForSilentPartition(v *revoke, now replica.Instant) bool {
 	return slices.ContainsFunc(v.partitions, func(partition uint32) bool {
 		l := r.links.to(partition)
-		return l.owesLeaves() && l.isSilent(now) && (v.state.acknowledged() || len(v.shared) == 0 && !v.fenced(partition))
+		needsIt := v.state.acknowledged() || len(v.shared) == 0 && !v.fenced(partition)
+		return needsIt && l.owesLeaves() && l.isSilent(now)
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
-// No further revoke is timed while maxTimedRevokes are pending, so a mass revoke pays little for it.
+// No further revoke in bulk is timed while maxTimedRevokes are pending, so a mass revoke pays little for it.
 const maxTimedRevokes = 1024
 
 // stopwatch has the times of a revoke that an operator has asked this leader for. They are only shown, and are
@@ -33,7 +33,7 @@ type partitionTimes struct {
 func (r *revoker) startStopwatches(cut []ident.Root, asked replica.Instant) {
 	now := r.leader.Now()
 	for _, root := range cut {
-		if v := r.revokes[root]; v != nil && len(r.revokes) <= maxTimedRevokes {
+		if v := r.revokes[root]; v != nil && (v.pace == lone || len(r.revokes) <= maxTimedRevokes) {
 			v.stopwatch = &stopwatch{asked: asked, cut: now, lastLeaf: now}
 		}
 	}
