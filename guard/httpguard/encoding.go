@@ -27,9 +27,22 @@ func errUnreadable(why, remedy string) error {
 		"and cannot be, since %s; %s", why, remedy)
 }
 
-func checkCharset(contentType string) error {
+// charsetsIn returns each charset that a Content-Type names. It may leave out UTF-8.
+func charsetsIn(contentType string) (named []string) {
+	// A regular expression is slow, and nearly every type has no parameter or this one.
+	_, parameters, _ := strings.Cut(contentType, ";")
+	if parameters == "" || parameters == " charset=utf-8" || parameters == " charset=UTF-8" {
+		return nil
+	}
 	for _, match := range charset.FindAllStringSubmatch(contentType, -1) {
-		if !plainCharset.MatchString(match[1]) {
+		named = append(named, match[1])
+	}
+	return named
+}
+
+func checkCharset(contentType string) error {
+	for _, named := range charsetsIn(contentType) {
+		if !plainCharset.MatchString(named) {
 			return errUnreadable("of its charset", "send UTF-8")
 		}
 	}
@@ -65,8 +78,8 @@ func decoded(encoding string, body io.Reader) (content io.ReadCloser, err error)
 
 // foreignCharset returns the charset of an answer, if a search of its bytes might miss a secret, and otherwise "".
 func foreignCharset(header http.Header) string {
-	for _, match := range charset.FindAllStringSubmatch(strings.Join(header["Content-Type"], ";"), -1) {
-		name := strings.ToLower(strings.Trim(match[1], `"' `))
+	for _, named := range charsetsIn(strings.Join(header["Content-Type"], ";")) {
+		name := strings.ToLower(strings.Trim(named, `"' `))
 		if name != "" && name != "binary" && !plainCharset.MatchString(name) {
 			return name
 		}

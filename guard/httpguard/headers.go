@@ -86,6 +86,7 @@ type headerRules struct {
 	former []*headerRules
 	// changes is the place that these rules will have among the former ones. An answer records it.
 	changes int
+	known   knownNames
 }
 
 func newHeaderRules(config Config, credential *outbound.Credential) (*headerRules, error) {
@@ -120,25 +121,29 @@ func withHyphens(name string) string {
 	return http.CanonicalHeaderKey(hyphens.Replace(name))
 }
 
+// Every request shares these values, and none changes them.
+var identityOnly, noUserAgent = []string{"identity"}, []string{""}
+
 // forUpstream returns the headers to pass. A header that is not allowed refuses the request,
 // since leaving it out could make the request mean something else.
 func (h *headerRules) forUpstream(header http.Header) (http.Header, error) {
-	passed := make(http.Header, len(header)+4)
+	passed, connection := make(http.Header, len(header)+2), header["Connection"]
 	var unknown []string
 	for name, values := range header {
-		if spelled := withHyphens(name); spelled != name && setByProxy.has(spelled) {
-			return nil, reason.Invalid.Errorf("the header %s would be lost; write it as %s", name, spelled)
+		use := h.useOf(name)
+		if use.is(roleMisspelt) {
+			return nil, reason.Invalid.Errorf("the header %s would be lost; write it as %s", name, withHyphens(name))
 		}
-		if isProxys(name) {
+		if use.is(roleOfProxy) {
 			continue
 		}
-		if httpguts.HeaderValuesContainsToken(header["Connection"], name) {
-			if h.changesMeaning(name) {
+		if httpguts.HeaderValuesContainsToken(connection, name) {
+			if use.is(roleCounts) {
 				return nil, reason.Invalid.Errorf("Connection names %s, which would then be lost; take it out", name)
 			}
 			continue
 		}
-		passes, err := h.passes(name, values)
+		passes, err := use.passes(values)
 		if errors.Is(err, errNotAllowed) {
 			unknown = append(unknown, name)
 		} else if err != nil {
@@ -158,10 +163,10 @@ func (h *headerRules) forUpstream(header http.Header) (http.Header, error) {
 		// It is given the upstream's key once there is one.
 		passed[gate.OtherKeyHeader] = nil
 	}
-	passed["Accept-Encoding"] = []string{"identity"}
+	passed["Accept-Encoding"] = identityOnly
 	if passed["User-Agent"] == nil {
 		// This keeps net/http from sending its own.
-		passed["User-Agent"] = []string{""}
+		passed["User-Agent"] = noUserAgent
 	}
 	return passed, nil
 }
@@ -170,13 +175,6 @@ func (h *headerRules) forUpstream(header http.Header) (http.Header, error) {
 func (h *headerRules) changesMeaning(name string) bool {
 	return (changeMeaning.has(name) || h.allowedByOwner.has(name) && !incidental.has(name) && !isProxys(name)) &&
 		!h.varying.has(name)
-}
-
-// ofQuestions returns the headers that must go with every question about the request, or nil.
-func (h *headerRules) ofQuestions(header http.Header) http.Header {
-	return pick(header, func(name string) bool {
-		return h.tenant.has(name) && h.changesMeaning(name) && !changeMeaning.has(name) || choosesVersion(name)
-	})
 }
 
 // choosesVersion reports a header without which a versioned API may not know a job's URL.
@@ -196,24 +194,19 @@ func pick(header http.Header, wanted func(name string) bool) (found http.Header)
 	return found
 }
 
-func (h *headerRules) passes(name string, values []string) (bool, error) {
-	owners, isPublic := h.credential.Sets(withHyphens(name))
-	if owners == "" {
-		owners, isPublic = h.credential.Sets(name)
-	}
-	isDefault := incidental.has(name) || changeMeaning.has(name)
-	switch {
-	case owners != "" && isPublic && !isDefault && !slices.Equal(values, []string{owners}):
+func (u *nameUse) passes(values []string) (bool, error) {
+	switch name, owners := u.name, u.owners; {
+	case owners != "" && u.is(rolePublic) && !u.is(roleDefault) && !slices.Equal(values, []string{owners}):
 		return false, reason.Forbidden.Errorf("the service's owner gives %s another value; leave it out", name)
 	case owners != "":
 		return false, nil
-	case isDefault || h.allowedByOwner.has(name):
+	case u.is(roleListed):
 		if slices.ContainsFunc(values, gate.HoldsToken) {
 			return false, reason.Invalid.Errorf("the header %s holds a carrier's token, which the API must not get; "+
 				"send it once, as Rootfence-Token or as Authorization: Bearer", name)
 		}
 		return true, nil
-	case leftOut.has(name):
+	case u.is(roleLeftOut):
 		return false, nil
 	}
 	return false, errNotAllowed
@@ -247,20 +240,4 @@ func removeNotForAgent(header http.Header) {
 			delete(header, name)
 		}
 	}
-}
-
-// maskHeader comes after leadToProxy, which takes the upstream's path out of links. Its error is that of MaskSecrets.
-func maskHeader(header http.Header, masker outbound.Masker) error {
-	for _, values := range header {
-		for i, value := range values {
-			text := []byte(value)
-			if err := masker.MaskSecrets(text); err != nil {
-				return err
-			}
-			if string(text) != value {
-				values[i] = string(text)
-			}
-		}
-	}
-	return nil
 }

@@ -14,12 +14,9 @@ import (
 
 var errHeld = reason.Unavailable.Errorf("the service's owner is allowing a header; try again")
 
-// leavesOut reports a header that passes for none, and may yet be allowed.
-func (h *headerRules) leavesOut(name string) bool { return leftOut.has(name) && !h.isListed(name) }
-
 // checkNotHeld comes before the admission too, so that a request which is held back does not count as the first.
 func (h *handler) checkNotHeld(header http.Header) error {
-	if h.live.config.Held() && pick(header, h.headers.leavesOut) != nil {
+	if h.live.config.Held() && h.headers.pick(header, roleLeftOut) != nil {
 		return errHeld
 	}
 	return nil
@@ -27,7 +24,7 @@ func (h *handler) checkNotHeld(header http.Header) error {
 
 // checkStillLeftOut follows the admission, which a hold that comes later will find.
 func (h *handler) checkStillLeftOut(header http.Header) error {
-	left := pick(header, h.headers.leavesOut)
+	left := h.headers.pick(header, roleLeftOut)
 	if left == nil {
 		return nil
 	}

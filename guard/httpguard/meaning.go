@@ -112,7 +112,7 @@ func (h *headerRules) digests(header http.Header, ofBytes []byte, parts partsDig
 	}
 	d.present = h.admitted(d.bodies[0], header)
 	d.lasting = withHeaders(d.withoutHeaders, header, func(name string) bool {
-		return h.firstWith(name).changesMeaning(name)
+		return h.useOf(name).is(roleCountsForGood)
 	})
 	return d
 }
@@ -121,7 +121,8 @@ func (h *headerRules) digests(header http.Header, ofBytes []byte, parts partsDig
 // One that is refused may have been allowed. Without it, the request would pass for one that never had it.
 func (h *headerRules) admitted(digest []byte, header http.Header) []byte {
 	return withHeaders(digest, header, func(name string) bool {
-		return h.changesMeaning(name) || h.isRefused(header, name)
+		use := h.useOf(name)
+		return use.is(roleCounts) || use.isRefusedIn(header)
 	})
 }
 
@@ -150,7 +151,7 @@ func (h *headerRules) earlierDigests(header http.Header, d digests) (all []earli
 		for changes, then := range slices.Backward(h.former) {
 			overlooks := func(name string) bool { return h.changesMeaning(name) && !then.changesMeaning(name) }
 			switch {
-			case pick(header, func(name string) bool { return then.isRefused(header, name) }) != nil:
+			case pick(header, func(name string) bool { return then.useOf(name).isRefusedIn(header) }) != nil:
 			case pick(header, overlooks) == nil:
 				add(withHeaders(body, header, then.changesMeaning), nil)
 			case changes != h.changes:
@@ -176,24 +177,31 @@ func (h *headerRules) firstWith(name string) *headerRules {
 	return h
 }
 
-// checkCounts refuses a header that the owner allowed as a varying one, and has since made count. Upstream keys do not
-// stand for it, so two requests that differ in it could be one effect. `service set` refuses such a change beforehand.
-// The same goes for one that was left out at first.
 func (h *headerRules) checkCounts(header http.Header) error {
 	for name := range header {
-		// The varying prefix may have been meant only for the header's neighbours.
-		if by := h.varying.closeness(name); by > 0 && by < h.tenant.closeness(name) && !incidental.has(name) {
-			return reason.Forbidden.Errorf("%s is in allowHeaders, and yet a wider entry of varyingHeaders covers it; "+
-				"if it may vary, the service's owner must name it there too, and otherwise add another service", name)
+		if err := h.useOf(name).miscounted; err != nil {
+			return err
 		}
-		if h.changesMeaning(name) && !changeMeaning.has(name) && h.firstWith(name).varying.has(name) {
-			return reason.Forbidden.Errorf("%s began as a varying header, and cannot be made to count; "+
-				"the service's owner must put it back in varyingHeaders, or add another service", name)
-		}
-		if leftOut.has(name) && h.firstWith(name).isEditedIn(name) {
-			return reason.Forbidden.Errorf("%s was left out at first, and an edit of node.json cannot make it count; "+
-				"the service's owner must move it to varyingHeaders, or allow it with `rootfence service set`", name)
-		}
+	}
+	return nil
+}
+
+// checkCount refuses a header that the owner allowed as a varying one, and has since made count. Upstream keys do not
+// stand for it, so two requests that differ in it could be one effect. `service set` refuses such a change beforehand.
+// The same goes for one that was left out at first.
+func (h *headerRules) checkCount(name string) error {
+	// The varying prefix may have been meant only for the header's neighbours.
+	if by := h.varying.closeness(name); by > 0 && by < h.tenant.closeness(name) && !incidental.has(name) {
+		return reason.Forbidden.Errorf("%s is in allowHeaders, and yet a wider entry of varyingHeaders covers it; "+
+			"if it may vary, the service's owner must name it there too, and otherwise add another service", name)
+	}
+	if h.changesMeaning(name) && !changeMeaning.has(name) && h.firstWith(name).varying.has(name) {
+		return reason.Forbidden.Errorf("%s began as a varying header, and cannot be made to count; "+
+			"the service's owner must put it back in varyingHeaders, or add another service", name)
+	}
+	if leftOut.has(name) && h.firstWith(name).isEditedIn(name) {
+		return reason.Forbidden.Errorf("%s was left out at first, and an edit of node.json cannot make it count; "+
+			"the service's owner must move it to varyingHeaders, or allow it with `rootfence service set`", name)
 	}
 	return nil
 }
@@ -202,11 +210,11 @@ func (h *headerRules) isListed(name string) bool {
 	return incidental.has(name) || changeMeaning.has(name) || h.allowedByOwner.has(name)
 }
 
-// isRefused reports a header of the request that is not allowed, and that forUpstream does not leave out.
-func (h *headerRules) isRefused(header http.Header, name string) bool {
-	if h.isListed(name) || isProxys(name) || httpguts.HeaderValuesContainsToken(header["Connection"], name) {
+// isRefusedIn reports a header of the request that is not allowed, and that forUpstream does not leave out.
+func (u *nameUse) isRefusedIn(header http.Header) bool {
+	if u.is(roleListed|roleOfProxy) || httpguts.HeaderValuesContainsToken(header["Connection"], u.name) {
 		return false
 	}
-	_, err := h.passes(name, header[name])
+	_, err := u.passes(header[u.name])
 	return errors.Is(err, errNotAllowed)
 }

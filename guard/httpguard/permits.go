@@ -128,19 +128,25 @@ func (r *rules) bind(e *guard.Effect, c *call) {
 	if r.jobs != nil { // Any call can start a job with a 202.
 		e.Traits.Outlasts = traits.Job
 	}
-	private := addressee{fingerprint: r.fingerprint, identity: r.identity, tenant: r.headers.ofQuestions(c.header)}
+	private := addressee{fingerprint: r.fingerprint, identity: r.identity, tenant: r.headers.pick(c.header, roleInQuestions)}
 	private.ranged = c.header.Get("Range") != ""
 	if r.jobs != nil {
 		private.scope, private.rest = c.scope, e.Operation[min(len(e.Operation), surelyKept):]
 	}
-	scope := func() string { return externalref.WithPrivate(e.VoidScope, private.String()) }
+	scope := func() string {
+		if private.tenant == nil && private.rest == "" && !private.ranged && private.scope == "" {
+			return externalref.WithPrivate(e.VoidScope, r.plainAddressee)
+		}
+		return externalref.WithPrivate(e.VoidScope, private.String())
+	}
 	fits := func(scope string) bool { return len(e.Traits.Spell(scope)) <= limits.VoidScope }
 	kept := scope()
-	if !fits(kept) {
-		private.rest = ""
-		kept = scope()
+	if fits(kept) {
+		e.VoidScope = kept
+		return
 	}
-	if !fits(kept) && private.scope != "" {
+	private.rest = ""
+	if kept = scope(); !fits(kept) && private.scope != "" {
 		private.scope = noCalls
 		kept = scope()
 	}

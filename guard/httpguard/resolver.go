@@ -106,7 +106,7 @@ func (r *resolver) kept(found finding, to addressee) []byte {
 	if found.Status == 0 || isPart || isMangled || needsDecoding(lost.header) {
 		return nil
 	}
-	lost.withheld = cmp.Or(r.credential.MaskSecrets(lost.body.Head()), maskHeader(lost.header, r.credential.For(nil)),
+	lost.withheld = cmp.Or(r.credential.MaskSecrets(lost.body.Head()), r.credential.For(nil).MaskHeader(lost.header),
 		r.credential.CheckMasksAll())
 	return lost.kept()
 }

@@ -55,6 +55,8 @@ type rules struct {
 	// identity stands for the whole credential, and byIdentity has these *rules with each earlier one that was needed.
 	identity   string
 	byIdentity sync.Map
+	// plainAddressee is the text of an addressee that has only those two.
+	plainAddressee string
 	// lent is what forQuestion has last made of these rules, or nil.
 	lent atomic.Pointer[rules]
 	// margin is how far a secret can reach beyond a byte that is part of it. It is 0 without a secret.
@@ -138,6 +140,7 @@ func newRules(base Config, from origin) (*rules, error) {
 	}
 	r.fingerprint = r.fingerprintWith(secrets.Tenant())
 	r.identity = upstream.Identity()
+	r.plainAddressee = addressee{fingerprint: r.fingerprint, identity: r.identity}.String()
 	r.moved = len(settings.GetFormer()) > 0
 	if r.place == "" && from.edited {
 		r.place, r.moved = declared.Place(r.address()), true

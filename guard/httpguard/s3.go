@@ -6,7 +6,6 @@ import (
 	"encoding/xml"
 	"errors"
 	"io"
-	"maps"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/internal/outbound"
+	"github.com/rootfence/rootfence/internal/wire/httphead"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
@@ -180,9 +180,12 @@ func (c *awsChunks) readTrailer() error {
 	return nil
 }
 
-// addChecksums makes headers of the checksums that followed the agent's chunks, so that the store still checks them.
-func addChecksums(header http.Header, r *http.Request) {
+// appendChecksums makes headers of the checksums that followed the agent's chunks, so that the store still checks them.
+func appendChecksums(lines []httphead.Line, r *http.Request) []httphead.Line {
 	if chunks, ok := r.Body.(*awsChunks); ok {
-		maps.Copy(header, chunks.checksums)
+		for name, values := range chunks.checksums {
+			lines = append(lines, httphead.Line{Name: name, Values: values})
+		}
 	}
+	return lines
 }

@@ -25,18 +25,21 @@ type sighting struct {
 	scanned   chan struct{}
 }
 
-// watch takes the place of the answer's body, whose reader must call finish.
-func (x *exchange) watch(response *http.Response) *sighting {
-	s := &sighting{ReadCloser: response.Body}
-	if response.Body = s; x.jobs == nil {
-		return s
+// watch takes the place of the answer's body, whose reader must call finish. Only S3 and jobs need a sighting.
+func (x *exchange) watch(response *http.Response) {
+	s := &x.seen
+	if *s = (sighting{ReadCloser: response.Body}); x.jobs != nil || x.isS3() {
+		response.Body = s
+	}
+	if x.jobs == nil {
+		return
 	}
 	s.jobHeader = slices.Clone(response.Header.Values(x.jobs.Url))
 	names := x.jobFields()
 	// A read's answer describes a job only with a 202, and the job's header is all that another answer is judged by.
 	isJobs := x.fieldsNameJob() && (!x.call.effect.Read || response.StatusCode == http.StatusAccepted)
 	if !isJobs && (s.jobHeader == nil || !x.call.effect.Read) {
-		return s
+		return
 	}
 	body, toScanner := io.Pipe()
 	encoding := encodingOf(response.Header)
@@ -46,7 +49,6 @@ func (x *exchange) watch(response *http.Response) *sighting {
 		defer body.Close()
 		s.fields, s.unread = readFields(body, encoding, names)
 	}()
-	return s
 }
 
 func (s *sighting) Read(p []byte) (int, error) {

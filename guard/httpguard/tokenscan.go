@@ -47,11 +47,18 @@ type searchedBody struct {
 
 func (b *searchedBody) Read(p []byte) (int, error) {
 	n, err := b.body.Read(p)
-	if b.recent = append(b.recent, p[:n]...); b.search.isIn(b.recent) {
+	text := p[:n]
+	if len(b.recent) > 0 {
+		b.recent = append(b.recent, text...)
+		text = b.recent
+	}
+	if b.search.isIn(text) {
 		b.search.found.Store(true)
 	}
 	// Escapes make a token longer.
-	b.recent = append(b.recent[:0], b.recent[max(len(b.recent)-2*token.MaxLen, 0):]...)
+	if err != io.EOF {
+		b.recent = append(b.recent[:0], text[max(len(text)-2*token.MaxLen, 0):]...)
+	}
 	return n, err
 }
 

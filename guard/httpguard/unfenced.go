@@ -207,7 +207,7 @@ func (h *handler) passUnfenced(w http.ResponseWriter, r *http.Request) error {
 // maskUnfenced hides the operator's credential, which an API may quote from an earlier request.
 // It returns why the answer must be withheld. One that turns out so later is broken off.
 func (h *handler) maskUnfenced(response *http.Response, asked *call) (err error) {
-	if err := maskHeader(response.Header, h.masker()); err != nil {
+	if err := h.masker().MaskHeader(response.Header); err != nil {
 		return err
 	}
 	if h.margin == 0 {

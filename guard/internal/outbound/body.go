@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"sync/atomic"
 )
 
@@ -15,8 +16,7 @@ const MaxAnswer = 8 << 20
 type body struct {
 	upstream *Upstream
 	ctx      context.Context
-	// conn is nil for an answer that a loop has read whole.
-	conn *conn
+	conn     *conn
 	// stopWatching reports false if ctx has aborted the connection.
 	stopWatching func() bool
 	content      io.Reader
@@ -29,6 +29,29 @@ type body struct {
 	sent          chan struct{}
 	sendErr       error
 	ended, closed atomic.Bool
+}
+
+// newBody has the end of ctx abort the connection from now on.
+func (u *Upstream) newBody(ctx context.Context, c *conn) *body {
+	return &body{upstream: u, ctx: ctx, conn: c, sent: make(chan struct{}), stopWatching: context.AfterFunc(ctx, c.abort)}
+}
+
+// becomeBodyOf takes what came of reading a head, and returns its error. The request is nil for one that Send spelled.
+func (b *body) becomeBodyOf(response *http.Response, request *http.Request, err error) error {
+	if err != nil {
+		b.Close()
+		return err
+	}
+	b.content, b.succeeded = response.Body, response.StatusCode/100 == 2
+	if request != nil && request.Method == http.MethodHead {
+		b.content = untilClosed{b.conn.stream}
+	}
+	// A 421 asks for the request on another connection.
+	b.spent = response.StatusCode == http.StatusMisdirectedRequest || response.StatusCode < http.StatusOK ||
+		request != nil && request.Close || response.Close
+	b.ended.Store(b.content == http.NoBody)
+	response.Body = b
+	return nil
 }
 
 func (b *body) wrote(err error) {
@@ -72,7 +95,7 @@ func (b *body) Read(p []byte) (n int, err error) {
 
 // Close may be called during a Read, which it ends.
 func (b *body) Close() error {
-	if b.closed.Swap(true) || b.conn == nil {
+	if b.closed.Swap(true) {
 		return nil
 	}
 	if b.stopWatching() && b.ended.Load() && !b.spent && b.wasSentWhole() {

@@ -102,7 +102,7 @@ func (u *Upstream) tunnel(c net.Conn) (net.Conn, error) {
 
 // roundTrip returns the head of the answer. It calls wrote once no more of the request will be written, which may be
 // later, since a server may answer before it has read a large request.
-func (c *conn) roundTrip(request *http.Request, wrote func(error)) (*http.Response, error) {
+func (c *conn) roundTrip(out outgoing, wrote func(error)) (*http.Response, error) {
 	var answered atomic.Bool
 	defer answered.Store(true)
 	giveUp := func() {
@@ -111,7 +111,7 @@ func (c *conn) roundTrip(request *http.Request, wrote func(error)) (*http.Respon
 		}
 	}
 	send := func() {
-		err := c.write(request)
+		err := c.write(out)
 		if wrote(err); err == nil {
 			return
 		}
@@ -123,18 +123,26 @@ func (c *conn) roundTrip(request *http.Request, wrote func(error)) (*http.Respon
 		// A server that refuses a body answers and hangs up, and that answer counts.
 		time.AfterFunc(lastWordTimeout, giveUp)
 	}
-	if isInMemory := request.GetBody != nil; request.Body == nil || isInMemory && request.ContentLength <= smallBody {
+	if r := out.request; r == nil || r.Body == nil || r.GetBody != nil && r.ContentLength <= smallBody {
 		send()
 	} else {
 		go send()
 	}
-	return c.readHead(request)
+	return c.readHead(out.request)
 }
 
-func (c *conn) write(request *http.Request) error {
+func (c *conn) write(out outgoing) error {
+	request := out.request
+	if request == nil {
+		_, _ = c.writer.Write(out.text) // Flush reports its error too.
+		return c.writer.Flush()
+	}
 	write := request.Write
 	if c.proxy != nil {
 		request = request.Clone(request.Context())
+		if target := request.URL; target.Opaque != "" {
+			target.Opaque = "//" + target.Host + target.Opaque // A forward proxy needs the whole URL.
+		}
 		if write = request.WriteProxy; c.proxy.User != nil {
 			request.Header.Set("Proxy-Authorization", basic(c.proxy.User).value)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"regexp"
 	"slices"
 	"strings"
@@ -185,6 +186,28 @@ func (m Masker) MaskSecrets(text []byte) error {
 	return cmp.Or(m.credential.MaskKnown(text), behind)
 }
 
+// MaskHeader is MaskSecrets for each value of a header that has been read. It stops at the first error.
+func (m Masker) MaskHeader(header http.Header) error {
+	if len(header) == 0 {
+		return nil
+	}
+	behind := m.catchUp()
+	const usualValue = 64
+	text := make([]byte, 0, usualValue)
+	for _, values := range header {
+		for i, value := range values {
+			text = append(text[:0], value...)
+			if err := cmp.Or(m.credential.MaskKnown(text), behind); err != nil {
+				return err
+			}
+			if string(text) != value {
+				values[i] = string(text)
+			}
+		}
+	}
+	return nil
+}
+
 // MaskKnown is MaskSecrets with no wait for news. It is for a text that is older than a MaskSecrets which succeeded.
 func (c *Credential) MaskKnown(text []byte) error {
 	latest := c.latest()
@@ -264,7 +287,9 @@ func (m Masker) CopyMasked(dst io.Writer, src io.Reader, buffer []byte) error {
 		if doubt != nil && doubtAt < end {
 			return doubt
 		}
-		spans, owed = append(spans, []int{0, owed}), 0
+		if owed > 0 {
+			spans, owed = append(spans, []int{0, owed}), 0
+		}
 		for _, span := range spans {
 			if span[0] < end || span[0] == 0 {
 				overwrite(text[span[0]:min(span[1], end)])

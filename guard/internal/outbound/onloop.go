@@ -1,7 +1,6 @@
 package outbound
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -34,6 +33,9 @@ type adopted struct {
 	// early is what the loop has read of an answer, and earlyErr what ended that.
 	early    []byte
 	earlyErr error
+	// leaveLoop is releaseWire, which leaves in unsent what the kernel has not taken of the request.
+	leaveLoop func()
+	unsent    []byte
 }
 
 // afterLoop is a conn as the reader of its answers.
@@ -57,15 +59,14 @@ type loopPool struct {
 	idle       []*conn
 	isSweeping bool
 	head       httphead.Head
-	body       []byte
+	// arrived and body are used again for each answer.
+	arrived [maxOnLoop]byte
+	body    []byte
 }
 
-// connectFor is connect, for a request that may be on a loop.
-func (u *Upstream) connectFor(request *http.Request) (c *conn, err error) {
-	ctx := request.Context()
-	call := onloop.From(ctx)
-	isSmall := request.Body == nil || request.GetBody != nil && request.ContentLength <= smallBody
-	if call == nil || !isSmall || u.proxy != nil || request.Method == http.MethodHead || ctx.Err() != nil {
+// connectFor is connect, for a call that may be on a loop.
+func (u *Upstream) connectFor(ctx context.Context, call *onloop.Call) (*conn, error) {
+	if !call.IsOnLoop() || ctx.Err() != nil {
 		call.Leave()
 		return u.connect(ctx)
 	}
@@ -77,6 +78,10 @@ func (u *Upstream) connectFor(request *http.Request) (c *conn, err error) {
 	if c := pool.take(); c != nil {
 		return c, nil
 	}
+	return u.connectOnLoop(ctx, call, pool)
+}
+
+func (u *Upstream) connectOnLoop(ctx context.Context, call *onloop.Call, pool *loopPool) (c *conn, err error) {
 	connected := make(chan struct{})
 	go func() {
 		defer call.Wake()
@@ -87,7 +92,7 @@ func (u *Upstream) connectFor(request *http.Request) (c *conn, err error) {
 		return c, err
 	}
 	c.wire, c.pool = pool.loop.Wrap(c.socket.Conn), pool
-	c.socket.Conn = c.wire
+	c.socket.Conn, c.leaveLoop = c.wire, c.releaseWire
 	return c, c.wire.Adopt(c.noteReady)
 }
 
@@ -105,7 +110,7 @@ func (p *loopPool) take() *conn {
 }
 
 func (p *loopPool) keep(c *conn) {
-	c.idleSince, c.early, p.idle = time.Now(), c.early[:0], append(p.idle, c)
+	c.idleSince, p.idle = time.Now(), append(p.idle, c)
 	p.sweepLater()
 }
 
@@ -142,54 +147,57 @@ func (c *conn) noteReady() {
 // gather reads what has arrived, up to a little more than maxOnLoop.
 func (c *conn) gather() {
 	for c.earlyErr == nil && len(c.early) <= maxOnLoop {
-		c.early = slices.Grow(c.early, 2<<10)
-		n, err := c.stream.Read(c.early[len(c.early):cap(c.early)])
-		if c.early = c.early[:len(c.early)+n]; errors.Is(err, readloop.ErrDrained) {
+		n, err := c.stream.Read(c.pool.arrived[:])
+		if c.early = append(c.early, c.pool.arrived[:n]...); errors.Is(err, readloop.ErrDrained) {
 			return
 		}
 		c.earlyErr = err
 	}
 }
 
-// roundTripOnLoop is roundTrip for an adopted connection. It clears the body's conn if it has read the whole answer.
-func (c *conn) roundTripOnLoop(request *http.Request, b *body) (*http.Response, error) {
-	call := onloop.From(b.ctx)
-	if err := c.write(request); err != nil {
+// exchangeOnLoop sends a request on an adopted connection, and returns the head of its answer.
+func (u *Upstream) exchangeOnLoop(ctx context.Context, call *onloop.Call, c *conn, text []byte) (*http.Response, error) {
+	if _, err := c.stream.Write(text); err != nil {
 		c.abort()
-		b.conn = nil
 		return nil, err
 	}
 	c.wire.Send()
-	var unsent []byte
-	c.call, call.BeforeLeaving = call, func() {
-		c.socket.Conn, unsent = c.wire.Release()
-		c.wire, c.call = nil, nil
-	}
-	if c.awaitWhole(b.ctx, call) {
-		whole := bytes.NewReader(bytes.Clone(c.early))
-		c.call, call.BeforeLeaving, b.conn = nil, nil, nil
+	c.call, call.BeforeLeaving = call, c.leaveLoop
+	if c.awaitWhole(ctx, call) {
+		h := &c.pool.head
+		body := c.early[h.Size:]
+		if h.Chunked {
+			body = append(body[:0], c.pool.body...)
+		}
+		// The answer keeps that memory.
+		c.call, call.BeforeLeaving, c.early = nil, nil, nil
 		// A 421 asks for the request on another connection.
-		if c.earlyErr != nil || request.Close || c.pool.head.Status == http.StatusMisdirectedRequest {
+		if c.earlyErr != nil || h.Status == http.StatusMisdirectedRequest {
 			c.abort()
 		} else {
 			c.pool.keep(c)
 		}
-		b.wrote(nil)
-		return http.ReadResponse(bufio.NewReaderSize(whole, whole.Len()), request)
+		return newWholeAnswer(h, body), nil
 	}
 	call.Leave()
-	b.stopWatching = context.AfterFunc(b.ctx, c.abort)
+	b := u.newBody(ctx, c)
 	var err error
-	if len(unsent) > 0 {
-		_, err = c.socket.Write(unsent)
+	if len(c.unsent) > 0 {
+		_, err = c.socket.Write(c.unsent)
 	}
+	c.unsent = nil
 	b.wrote(err)
-	return c.readHead(request)
+	response, err := c.readHead(nil)
+	return response, b.becomeBodyOf(response, nil, err)
+}
+
+func (c *conn) releaseWire() {
+	c.socket.Conn, c.unsent = c.wire.Release()
+	c.wire, c.call = nil, nil
 }
 
 // awaitWhole reports that early has a whole usual answer and no more, and that the call is still on its loop.
 func (c *conn) awaitWhole(ctx context.Context, call *onloop.Call) bool {
-	defer context.AfterFunc(ctx, call.Wake)()
 	var begun time.Time
 	for call.Suspend(); call.IsOnLoop() && ctx.Err() == nil; call.Suspend() {
 		if c.gather(); len(c.early) == 0 && c.earlyErr == nil {

@@ -22,6 +22,8 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/time/rate"
+
+	"github.com/rootfence/rootfence/internal/wire/onloop"
 )
 
 const (
@@ -53,6 +55,7 @@ type Upstream struct {
 	Keeper *Keeper
 
 	address string
+	fixed   fixedPart
 	proxy   *url.URL
 	tls     *tls.Config
 	log     *slog.Logger
@@ -135,10 +138,12 @@ func upstreamAt(rawURL string, secrets *Secrets, isBase bool, log *slog.Logger) 
 		return nil, errors.New("HTTP_PROXY or HTTPS_PROXY is not an http or https URL; " +
 			"correct it, or add the host to NO_PROXY")
 	}
-	return &Upstream{
+	u := &Upstream{
 		URL: target, Credential: credential, address: Address(target), proxy: proxy, tls: new(tls.Config),
 		log: cmp.Or(log, slog.Default()), logging: rate.Sometimes{Interval: time.Second},
-	}, nil
+	}
+	u.fixed = u.newFixedPart()
+	return u, nil
 }
 
 // Address returns the host and the port of an http or https URL.
@@ -156,18 +161,32 @@ func Address(u *url.URL) string {
 // An answer to HEAD has no body whose end would show that its handler has returned, and a handler may send its
 // headers first. So the server is asked to close the connection when it is done, and the empty Body ends only then.
 func (u *Upstream) RoundTrip(request *http.Request) (*http.Response, error) {
-	return u.RoundTripIf(request, func() error { return nil })
+	return u.RoundTripIf(request, nil)
 }
 
 // RoundTripIf is RoundTrip with a last check, once there is a connection. It returns the check's error as it is.
 func (u *Upstream) RoundTripIf(request *http.Request, check func() error) (*http.Response, error) {
+	request, err := u.withCredential(request)
+	if err != nil {
+		return nil, err
+	}
+	request.Close = request.Close || request.Method == http.MethodHead
+	response, err := u.send(request.Context(), outgoing{request: request}, check)
+	if err == nil && response.StatusCode >= http.StatusMultipleChoices && u.secrets.Signs() {
+		response.Body = withoutSignature(response.Body, request)
+	}
+	return response, err
+}
+
+// withCredential returns a copy of the request, which may share its header.
+func (u *Upstream) withCredential(request *http.Request) (*http.Request, error) {
 	if u.secrets.LacksToken() {
 		return nil, errNoToken
 	}
+	request = request.WithContext(request.Context())
 	maps.Copy(request.Header, u.header)
 	// net/http takes this one from the request, and ignores the header.
 	if host := u.header.Get("Host"); host != "" {
-		request = request.WithContext(request.Context())
 		request.Host = host
 		request.Header.Del("Host")
 	}
@@ -177,53 +196,47 @@ func (u *Upstream) RoundTripIf(request *http.Request, check func() error) (*http
 	if err := checkHeader(request.Header); err != nil {
 		return nil, u.hide(ErrNotSent, err)
 	}
-	ctx, isHead := request.Context(), request.Method == http.MethodHead
-	c, err := u.connectFor(request)
+	return request, nil
+}
+
+// outgoing is a request with its credential. It has either the whole text, or a request for net/http to write.
+type outgoing struct {
+	text    []byte
+	request *http.Request
+}
+
+// send takes nil for no check.
+func (u *Upstream) send(ctx context.Context, out outgoing, check func() error) (response *http.Response, err error) {
+	call := onloop.From(ctx)
+	if out.text == nil {
+		call.Leave()
+	}
+	c, err := u.connectFor(ctx, call)
 	if err != nil {
 		return nil, u.hide(ErrNotSent, err)
 	}
-	if err := check(); err != nil {
-		c.abort()
-		return nil, err
+	if check != nil {
+		if err := check(); err != nil {
+			c.abort()
+			return nil, err
+		}
 	}
-	b := &body{upstream: u, ctx: ctx, conn: c, sent: make(chan struct{})}
-	request = request.WithContext(ctx)
-	request.Close = request.Close || isHead
-	if request.URL.Opaque != "" && c.proxy != nil {
-		// A forward proxy needs the whole URL.
-		target := *request.URL
-		target.Opaque = "//" + target.Host + target.Opaque
-		request.URL = &target
-	}
-	var response *http.Response
 	if c.wire != nil {
-		response, err = c.roundTripOnLoop(request, b)
+		response, err = u.exchangeOnLoop(ctx, call, c, out.text)
 	} else {
-		b.stopWatching = context.AfterFunc(ctx, c.abort)
-		response, err = c.roundTrip(request, b.wrote)
+		b := u.newBody(ctx, c)
+		response, err = c.roundTrip(out, b.wrote)
+		err = b.becomeBodyOf(response, out.request, err)
 	}
 	if err != nil {
-		b.Close()
 		return nil, u.hide(ErrNoAnswer, cmp.Or(ctx.Err(), err))
 	}
-	b.content, b.succeeded = response.Body, response.StatusCode/100 == 2
-	if isHead {
-		b.content = untilClosed{c.stream}
-	}
-	// A 421 asks for the request on another connection.
-	b.spent = response.StatusCode == http.StatusMisdirectedRequest || response.StatusCode < http.StatusOK ||
-		request.Close || response.Close
-	b.ended.Store(b.content == http.NoBody)
-	response.Body = b
 	if response.StatusCode == http.StatusUnauthorized && u.secrets.rejected != nil {
 		// An answer to HEAD has no body, but its headers may be all that shows how another 401 would end.
 		if !EndIsProved(response, http.MethodGet) {
 			u.secrets.rejected.unproved.Store(true)
 		}
 		u.secrets.rejected.Store(true)
-	}
-	if response.StatusCode >= http.StatusMultipleChoices && u.secrets.Signs() {
-		response.Body = withoutSignature(b, request)
 	}
 	return response, nil
 }
@@ -236,12 +249,16 @@ func EndIsProved(response *http.Response, method string) bool {
 // checkHeader refuses what cannot be sent, while that still proves that nothing was.
 func checkHeader(header http.Header) error {
 	for name, values := range header {
-		invalid := func(value string) bool { return !httpguts.ValidHeaderFieldValue(value) }
-		if !httpguts.ValidHeaderFieldName(name) || slices.ContainsFunc(values, invalid) {
+		if !canBeSent(name, values) {
 			return fmt.Errorf("the header %q cannot be sent as it is", name)
 		}
 	}
 	return nil
+}
+
+func canBeSent(name string, values []string) bool {
+	isInvalid := func(value string) bool { return !httpguts.ValidHeaderFieldValue(value) }
+	return httpguts.ValidHeaderFieldName(name) && !slices.ContainsFunc(values, isInvalid)
 }
 
 func (u *Upstream) hide(shown, cause error) error {

@@ -194,6 +194,16 @@ func (s *Body) Reader() io.Reader {
 	return r
 }
 
+// AppendTo appends all that has been written.
+func (s *Body) AppendTo(to []byte) ([]byte, error) {
+	if head := s.Head(); int64(len(head)) == s.Size() {
+		return append(to, head...), nil
+	}
+	all := bytes.NewBuffer(to)
+	_, err := all.ReadFrom(s.Reader())
+	return all.Bytes(), err
+}
+
 // IsWhole reports whether all that was written can still be read.
 func (s *Body) IsWhole() bool {
 	s.mu.Lock()

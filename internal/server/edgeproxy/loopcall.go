@@ -6,7 +6,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"net/textproto"
 	"net/url"
 	"runtime/debug"
 	"sync/atomic"
@@ -24,8 +23,11 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/onloop"
 )
 
-// callCost is about the memory of a call on a loop, besides its request.
-const callCost = 24 << 10
+const (
+	// callCost is about the memory of a call on a loop, besides its request.
+	callCost       = 24 << 10
+	maxIdleHeaders = 2048
+)
 
 // Counts has what became of the proxied calls that began on a loop.
 type Counts struct{ Ended, Left atomic.Uint64 }
@@ -41,6 +43,7 @@ type Worker struct {
 	head    httphead.Head
 	batch   intake.Batch
 	reply   reply
+	headers []http.Header
 }
 
 // NewWorker returns the worker for a loop, whose own Worker must give it out with a method Proxying.
@@ -91,6 +94,15 @@ type loopCall struct {
 
 type memoryBody struct{ bytes.Reader }
 
+// Read gives the end together with the last bytes, as net/http does.
+func (b *memoryBody) Read(p []byte) (int, error) {
+	n, err := b.Reader.Read(p)
+	if b.Len() == 0 {
+		err = io.EOF
+	}
+	return n, err
+}
+
 func (*memoryBody) Close() error { return nil }
 
 // begin starts the request in unread, whose head has been parsed. It reports false, having done nothing, unless that
@@ -100,19 +112,22 @@ func (c *keptConn) begin(w *Worker, h *httphead.Head) bool {
 	if err != nil || string(h.Method) == http.MethodHead || string(h.Method) == http.MethodConnect {
 		return false
 	}
-	call := &loopCall{conn: c, worker: w, text: c.unread, header: http.Header{}, offLoop: make(chan struct{})}
+	call := &loopCall{conn: c, worker: w, text: c.unread, offLoop: make(chan struct{})}
 	ctx, hangUp := context.WithCancel(c.model.Context())
 	r := c.model.WithContext(onloop.NewContext(ctx, &call.Call))
 	r.Method, r.RequestURI, r.Host, r.URL = codec.View(h.Method), codec.View(h.Target), codec.View(h.Host), target
-	r.Header, r.ContentLength, r.Body = headerOf(h.Fields), int64(h.Length), http.NoBody
+	r.Header, r.ContentLength, r.Body = w.takeHeader(), int64(h.Length), http.NoBody
+	h.AddTo(r.Header)
 	if call.body.Reset(call.text[h.Size:]); h.Length > 0 {
 		r.Body = &call.body
 	}
 	call.request, call.hangUp, call.proxy = r, hangUp, c.proxies.find(c.proxies.labelOf(r))
 	if call.proxy.handler == nil {
 		hangUp()
+		w.keepHeader(r.Header)
 		return false
 	}
+	call.header = w.takeHeader()
 	c.limited.AddWork(callCost + len(call.text))
 	c.mu.Lock()
 	c.open, c.unread = call, nil
@@ -121,18 +136,21 @@ func (c *keptConn) begin(w *Worker, h *httphead.Head) bool {
 	return true
 }
 
-// headerOf keeps the fields' memory.
-func headerOf(fields []httphead.Field) http.Header {
-	header, values := make(http.Header, len(fields)), make([]string, len(fields))
-	for i, f := range fields {
-		name := textproto.CanonicalMIMEHeaderKey(codec.View(f.Name))
-		if values[i] = codec.View(f.Value); header[name] == nil {
-			header[name] = values[i : i+1 : i+1]
-		} else {
-			header[name] = append(header[name], values[i])
-		}
+// takeHeader returns an empty header.
+func (w *Worker) takeHeader() (header http.Header) {
+	if last := len(w.headers) - 1; last >= 0 {
+		header, w.headers = w.headers[last], w.headers[:last]
+		return header
 	}
-	return header
+	return http.Header{}
+}
+
+// keepHeader takes one that nothing else refers to any more.
+func (w *Worker) keepHeader(header http.Header) {
+	if len(header) <= httphead.UsualLines && len(w.headers) < maxIdleHeaders {
+		clear(header)
+		w.headers = append(w.headers, header)
+	}
 }
 
 func (c *loopCall) Serve() {
@@ -164,6 +182,8 @@ func (c *loopCall) Ended() {
 	conn.open, conn.served, conn.quiet = nil, conn.served+1, 0
 	conn.mu.Unlock()
 	c.hangUp()
+	c.worker.keepHeader(c.request.Header)
+	c.worker.keepHeader(c.header)
 	conn.proxies.OnLoops.Ended.Add(1)
 	c.release()
 }

@@ -1,11 +1,12 @@
 package edgeproxy
 
 import (
-	"bytes"
 	"maps"
 	"net/http"
 	"strconv"
 	"time"
+
+	"github.com/rootfence/rootfence/internal/wire/httphead"
 )
 
 func (c *loopCall) Header() http.Header { return c.header }
@@ -53,7 +54,7 @@ func (nobody) WriteHeader(int)             {}
 
 // reply is the memory in which a loop spells a response.
 type reply struct {
-	bytes.Buffer
+	text []byte
 	// date is the header's value for the second dateAt.
 	date   []string
 	dateAt int64
@@ -67,7 +68,7 @@ func (r *reply) spell(status int, header http.Header, body []byte) (response []b
 		}
 		header["Date"] = r.date
 	}
-	switch length := strconv.Itoa(len(body)); {
+	switch {
 	case status == http.StatusNotModified:
 		delete(header, "Content-Type")
 		fallthrough
@@ -75,16 +76,14 @@ func (r *reply) spell(status int, header http.Header, body []byte) (response []b
 		delete(header, "Content-Length")
 		body = nil
 	case len(header["Content-Length"]) == 0:
-		header["Content-Length"] = []string{length}
+		header["Content-Length"] = []string{strconv.Itoa(len(body))}
 	default:
 		if announced, err := strconv.Atoi(header["Content-Length"][0]); err != nil || announced != len(body) {
 			return nil, false
 		}
 	}
-	r.Reset()
-	r.WriteString("HTTP/1.1 " + strconv.Itoa(status) + " " + http.StatusText(status) + "\r\n")
-	_ = header.Write(r) // It only writes to memory.
-	r.WriteString("\r\n")
-	r.Write(body)
-	return r.Bytes(), true
+	text := strconv.AppendInt(append(r.text[:0], "HTTP/1.1 "...), int64(status), 10)
+	text = append(append(append(text, ' '), http.StatusText(status)...), "\r\n"...)
+	r.text = append(append(httphead.AppendHeader(text, header), "\r\n"...), body...)
+	return r.text, true
 }

@@ -141,9 +141,9 @@ func (c *Call) Finish() {
 // Loop returns the loop on which the call began.
 func (c *Call) Loop() readloop.Loop { return c.runners.Loop }
 
-// Wake ends a Suspend. Any goroutine may call it, at any time.
+// Wake ends a Suspend. Any goroutine may call it, at any time. It also accepts nil.
 func (c *Call) Wake() {
-	if c.onLoop.Load() {
+	if c.IsOnLoop() {
 		c.runners.Loop.Post(c.step)
 	}
 }
