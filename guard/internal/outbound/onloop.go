@@ -136,9 +136,11 @@ func (p *loopPool) sweep() {
 var errUnasked = errors.New("the upstream sent bytes that nobody had asked for")
 
 func (c *conn) noteReady() {
-	if c.call != nil {
+	switch c.gather(); {
+	case len(c.early) == 0 && c.earlyErr == nil:
+	case c.call != nil:
 		c.call.Wake()
-	} else if c.gather(); len(c.early) > 0 || c.earlyErr != nil {
+	default:
 		c.earlyErr = errUnasked // The next request would take them for its answer.
 		c.abort()
 	}

@@ -211,6 +211,7 @@ func (u *Upstream) send(ctx context.Context, out outgoing, check func() error) (
 	if out.text == nil {
 		call.Leave()
 	}
+	call.GiveWay()
 	c, err := u.connectFor(ctx, call)
 	if err != nil {
 		return nil, u.hide(ErrNotSent, err)

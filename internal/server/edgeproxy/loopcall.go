@@ -27,6 +27,8 @@ const (
 	// callCost is about the memory of a call on a loop, besides its request.
 	callCost       = 24 << 10
 	maxIdleHeaders = 2048
+	// maxGathered bounds the calls that have been read and not begun, so that their cost counts as their line's.
+	maxGathered = 16
 )
 
 // Counts has what became of the proxied calls that began on a loop.
@@ -52,6 +54,12 @@ func (p *Proxies) NewWorker(loop readloop.Loop) *Worker {
 		Forwarder: forwarder.New(loop, p.client, new(forwarder.Counts)),
 		loop:      loop, runners: onloop.Runners{Loop: loop},
 	}
+}
+
+// Flush implements readloop.Worker.
+func (w *Worker) Flush() time.Time {
+	w.runners.Flush()
+	return w.Forwarder.Flush()
 }
 
 // Stop implements readloop.Worker.
@@ -132,7 +140,9 @@ func (c *keptConn) begin(w *Worker, h *httphead.Head) bool {
 	c.mu.Lock()
 	c.open, c.unread = call, nil
 	c.mu.Unlock()
-	call.Start(&w.runners, call)
+	if call.StartAtFlush(&w.runners, call); w.runners.Gathered() >= maxGathered {
+		w.runners.Flush()
+	}
 	return true
 }
 
@@ -170,7 +180,9 @@ func (c *loopCall) HasSettings() bool {
 	return l.covers[c.proxy.offer.Service] && control.LeaseHolds(l.asked, time.Now())
 }
 
-func (c *loopCall) Ended() {
+func (c *loopCall) Ended() { c.worker.runners.Gather(c.respond) }
+
+func (c *loopCall) respond() {
 	conn := c.conn
 	response, isWhole := c.worker.reply.spell(c.status, c.header, c.written)
 	conn.mu.Lock()

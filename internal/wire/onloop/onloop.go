@@ -52,6 +52,8 @@ type Call struct {
 type Runners struct {
 	Loop readloop.Loop
 	idle []*runner
+	// gathered has the steps that wait for Flush.
+	gathered []func()
 }
 
 // pause is why a coroutine gives way.
@@ -86,8 +88,25 @@ func (rs *Runners) take() (r *runner) {
 	return r
 }
 
+// Gather keeps a step for Flush. A system call drives the handler's code out of the processor's caches, so the calls
+// of one pass first all run that code, and then all make their system calls. See journal/flat-proxied-calls.md.
+func (rs *Runners) Gather(step func()) { rs.gathered = append(rs.gathered, step) }
+
+// Gathered returns how many steps wait.
+func (rs *Runners) Gathered() int { return len(rs.gathered) }
+
+// Flush takes those steps, and any that they gather. The loop must call it before it waits.
+func (rs *Runners) Flush() {
+	for i := 0; i < len(rs.gathered); i++ {
+		rs.gathered[i]()
+	}
+	clear(rs.gathered)
+	rs.gathered = rs.gathered[:0]
+}
+
 // Stop ends the idle coroutines.
 func (rs *Runners) Stop() {
+	rs.Flush()
 	for _, r := range rs.idle {
 		r.stop()
 	}
@@ -96,10 +115,20 @@ func (rs *Runners) Stop() {
 
 // Start runs the handler until it first waits. It is for the loop's goroutine.
 func (c *Call) Start(rs *Runners, h Handler) {
+	c.ready(rs, h)
+	c.run()
+}
+
+// StartAtFlush is Start as a gathered step.
+func (c *Call) StartAtFlush(rs *Runners, h Handler) {
+	c.ready(rs, h)
+	rs.Gather(c.step)
+}
+
+func (c *Call) ready(rs *Runners, h Handler) {
 	c.Handler, c.runners, c.runner, c.step = h, rs, rs.take(), c.run
 	c.runner.handler = h
 	c.onLoop.Store(true)
-	c.run()
 }
 
 func (c *Call) run() {
@@ -156,6 +185,14 @@ func (c *Call) IsOnLoop() bool { return c != nil && c.onLoop.Load() }
 // Suspend returns after a Wake, which may be an old one, or once the call has left.
 func (c *Call) Suspend() {
 	if c.IsOnLoop() {
+		c.runner.yield(waits)
+	}
+}
+
+// GiveWay comes before a system call. It returns within the same pass, or once the call has left. It also accepts nil.
+func (c *Call) GiveWay() {
+	if c.IsOnLoop() {
+		c.runners.Gather(c.step)
 		c.runner.yield(waits)
 	}
 }
