@@ -42,6 +42,7 @@ func (b *body) becomeBodyOf(response *http.Response, request *http.Request, err 
 		b.Close()
 		return err
 	}
+	b.conn.noteKeepAlive(response.Header)
 	b.content, b.succeeded = response.Body, response.StatusCode/100 == 2
 	if request != nil && request.Method == http.MethodHead {
 		b.content = untilClosed{b.conn.stream}

@@ -39,6 +39,9 @@ type conn struct {
 
 	idleSince time.Time
 	expiry    *time.Timer
+	// mayIdle is for how long. lingers says that the connection counts among those that may for longer than usual.
+	mayIdle time.Duration
+	lingers atomic.Bool
 	adopted
 }
 
@@ -179,6 +182,3 @@ func (c *conn) isSilentFor(wait time.Duration) bool {
 	_, err := c.reader.Peek(1)
 	return errors.Is(err, os.ErrDeadlineExceeded) && c.stream.SetReadDeadline(time.Time{}) == nil
 }
-
-// abort ends any read or write under way.
-func (c *conn) abort() { c.socket.Close() }

@@ -101,7 +101,7 @@ func (p *loopPool) take() *conn {
 		c := p.idle[len(p.idle)-1]
 		p.idle = slices.Delete(p.idle, len(p.idle)-1, len(p.idle))
 		// The clock and the kernel are asked anew, since the process may have been paused.
-		if c.earlyErr == nil && time.Since(c.idleSince) < maxIdleTime && c.wire.IsQuiet() {
+		if c.earlyErr == nil && c.isFresh() && c.wire.IsQuiet() {
 			return c
 		}
 		c.abort()
@@ -117,13 +117,13 @@ func (p *loopPool) keep(c *conn) {
 func (p *loopPool) sweepLater() {
 	if !p.isSweeping && len(p.idle) > 0 {
 		p.isSweeping = true
-		time.AfterFunc(maxIdleTime/2, func() { p.loop.Post(p.sweep) })
+		time.AfterFunc(usualIdleTime/2, func() { p.loop.Post(p.sweep) })
 	}
 }
 
 func (p *loopPool) sweep() {
 	p.idle = slices.DeleteFunc(p.idle, func(c *conn) bool {
-		isOld := time.Since(c.idleSince) >= maxIdleTime
+		isOld := !c.isFresh()
 		if isOld {
 			c.abort()
 		}
@@ -173,13 +173,15 @@ func (u *Upstream) exchangeOnLoop(ctx context.Context, call *onloop.Call, c *con
 		}
 		// The answer keeps that memory.
 		c.call, call.BeforeLeaving, c.early = nil, nil, nil
+		response := newWholeAnswer(h, body)
 		// A 421 asks for the request on another connection.
 		if c.earlyErr != nil || h.Status == http.StatusMisdirectedRequest {
 			c.abort()
 		} else {
+			c.noteKeepAlive(response.Header)
 			c.pool.keep(c)
 		}
-		return newWholeAnswer(h, body), nil
+		return response, nil
 	}
 	call.Leave()
 	b := u.newBody(ctx, c)

@@ -28,9 +28,6 @@ import (
 
 const (
 	connectTimeout = 5 * time.Second
-	// maxIdleTime is below common servers' keep-alive limits. A request that crosses
-	// the server's closing of its connection cannot be told from one that was carried out.
-	maxIdleTime = time.Second
 	// maxHeaderBytes is far more than any client takes, since an answer that is not read leaves its permit open.
 	maxHeaderBytes = 4 << 20
 )
@@ -277,7 +274,7 @@ func (u *Upstream) connect(ctx context.Context) (*conn, error) {
 	}
 	for c := u.takeIdle(); c != nil; c = u.takeIdle() {
 		// The age is checked too, since a process that was paused runs its timers late.
-		if c.expiry.Stop() && time.Since(c.idleSince) < maxIdleTime && c.isQuiet() {
+		if c.expiry.Stop() && c.isFresh() && c.isQuiet() {
 			return c, nil
 		}
 		c.abort()
@@ -303,10 +300,10 @@ func (u *Upstream) keep(c *conn) {
 	defer u.mu.Unlock()
 	u.idle = append(u.idle, c)
 	if c.expiry != nil {
-		c.expiry.Reset(maxIdleTime)
+		c.expiry.Reset(c.mayIdle)
 		return
 	}
-	c.expiry = time.AfterFunc(maxIdleTime, func() {
+	c.expiry = time.AfterFunc(c.mayIdle, func() {
 		c.abort()
 		u.mu.Lock()
 		defer u.mu.Unlock()
