@@ -68,7 +68,8 @@ func BenchmarkEdge(b *testing.B) {
 			defer func() { conns <- conn }()
 			_, _ = conn.WriteString(request{
 				line: "POST /orders", host: service, token: tokens[i%len(tokens)], key: rand.Text(),
-				body: `{"order":"` + strings.Repeat("x", 52) + `"}`, headers: []string{"Content-Type: application/json"},
+				body:    `{"order":"` + strings.Repeat("x", 52) + `"}`,
+				headers: []string{"Content-Type: application/json"},
 			}.text())
 			_ = conn.Flush() // A failure shows as a missing answer.
 			answer, err := http.ReadResponse(conn.Reader, nil)
@@ -155,10 +156,12 @@ func startNginx(b *testing.B, upstream string) (address string, security *tls.Co
 	model.Close()
 	dir, pair := b.TempDir(), model.TLS.Certificates[0]
 	address, security = model.Listener.Addr().String(), model.Client().Transport.(*http.Transport).TLSClientConfig
+	key := must.Get(x509.MarshalPKCS8PrivateKey(pair.PrivateKey))
 	both := slices.Concat(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Certificate[0]}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(pair.PrivateKey))}))
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}))
 	must.Do(b, os.WriteFile(filepath.Join(dir, "both.pem"), both, 0o600))
-	must.Do(b, os.WriteFile(filepath.Join(dir, "nginx.conf"), fmt.Appendf(nil, nginxSettings, upstream, address), 0o600))
+	settings := fmt.Appendf(nil, nginxSettings, upstream, address)
+	must.Do(b, os.WriteFile(filepath.Join(dir, "nginx.conf"), settings, 0o600))
 	command := exec.CommandContext(b.Context(), program, "-p", dir, "-c", "nginx.conf", "-e", "stderr")
 	command.Stderr, command.Cancel = os.Stderr, func() error { return command.Process.Signal(syscall.SIGTERM) }
 	must.Do(b, command.Start())

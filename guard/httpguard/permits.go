@@ -128,8 +128,8 @@ func (r *rules) bind(e *guard.Effect, c *call) {
 	if r.jobs != nil { // Any call can start a job with a 202.
 		e.Traits.Outlasts = traits.Job
 	}
-	private := addressee{fingerprint: r.fingerprint, identity: r.identity, tenant: r.headers.pick(c.header, roleInQuestions)}
-	private.ranged = c.header.Get("Range") != ""
+	private := addressee{fingerprint: r.fingerprint, identity: r.identity}
+	private.tenant, private.ranged = r.headers.pick(c.header, roleInQuestions), c.header.Get("Range") != ""
 	if r.jobs != nil {
 		private.scope, private.rest = c.scope, e.Operation[min(len(e.Operation), surelyKept):]
 	}

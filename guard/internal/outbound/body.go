@@ -33,7 +33,8 @@ type body struct {
 
 // newBody has the end of ctx abort the connection from now on.
 func (u *Upstream) newBody(ctx context.Context, c *conn) *body {
-	return &body{upstream: u, ctx: ctx, conn: c, sent: make(chan struct{}), stopWatching: context.AfterFunc(ctx, c.abort)}
+	stopWatching := context.AfterFunc(ctx, c.abort)
+	return &body{upstream: u, ctx: ctx, conn: c, sent: make(chan struct{}), stopWatching: stopWatching}
 }
 
 // becomeBodyOf takes what came of reading a head, and returns its error. The request is nil for one that Send spelled.

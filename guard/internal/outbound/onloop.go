@@ -157,8 +157,8 @@ func (c *conn) gather() {
 	}
 }
 
-// exchangeOnLoop sends a request on an adopted connection, and returns the head of its answer.
-func (u *Upstream) exchangeOnLoop(ctx context.Context, call *onloop.Call, c *conn, text []byte) (*http.Response, error) {
+// sendOnLoop sends a request on an adopted connection, and returns the head of its answer.
+func (u *Upstream) sendOnLoop(ctx context.Context, call *onloop.Call, c *conn, text []byte) (*http.Response, error) {
 	if _, err := c.stream.Write(text); err != nil {
 		c.abort()
 		return nil, err

@@ -220,7 +220,7 @@ func (u *Upstream) send(ctx context.Context, out outgoing, check func() error) (
 		}
 	}
 	if c.wire != nil {
-		response, err = u.exchangeOnLoop(ctx, call, c, out.text)
+		response, err = u.sendOnLoop(ctx, call, c, out.text)
 	} else {
 		b := u.newBody(ctx, c)
 		response, err = c.roundTrip(out, b.wrote)
