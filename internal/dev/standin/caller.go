@@ -41,6 +41,7 @@ func UnresolvedUpstream(address string) guard.Upstream {
 		guard.Upstream
 		guard.BatchUpstream
 		guard.Keyless
+		guard.Forgetful
 		io.Closer
 	}
 	return struct{ unresolved }{Upstream(address).(unresolved)}
@@ -155,13 +156,20 @@ func (c *caller) ask(ctx context.Context, r request) answer {
 
 // send calls answered once for each request, at the latest when ctx ends.
 func (c *caller) send(ctx context.Context, requests []request, answered func(index int, a answer)) {
+	if corked := c.enter(ctx, requests, answered); corked != nil {
+		corked.uncork()
+	}
+}
+
+// enter is the part of send that needs the lock. It returns the outbox that has the requests, or nil.
+func (c *caller) enter(ctx context.Context, requests []request, answered func(int, answer)) *outbox[request] {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err := c.connect(); err != nil {
 		for i := range requests {
 			answered(i, answer{err: guard.NotDone(err)})
 		}
-		return
+		return nil
 	}
 	l, s := c.current, &sending{answered: answered, unanswered: len(requests)}
 	first, end := c.nextID, c.nextID+uint64(len(requests))
@@ -170,10 +178,11 @@ func (c *caller) send(ctx context.Context, requests []request, answered func(ind
 		requests[i].ID = first + uint64(i)
 		l.waiting[requests[i].ID] = waiter{s, i}
 	}
+	l.requests.cork()
 	l.requests.put(requests...)
 	s.stopWatching = context.AfterFunc(ctx, func() {
 		// Nothing may be sent once Act has returned.
-		l.requests.withdraw(l.conn, func(queued request) bool { return first <= queued.ID && queued.ID < end })
+		l.requests.withdraw(func(queued request) bool { return first <= queued.ID && queued.ID < end })
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for id := first; id < end; id++ {
@@ -181,6 +190,7 @@ func (c *caller) send(ctx context.Context, requests []request, answered func(ind
 		}
 		c.closeIfSpent(l)
 	})
+	return l.requests
 }
 
 func (c *caller) connect() error {
@@ -199,10 +209,10 @@ func (c *caller) connect() error {
 	if err != nil {
 		return err
 	}
-	l := &connection{conn: conn, requests: newOutbox[request](), waiting: map[uint64]waiter{}, heardAt: c.dialedAt}
+	l := &connection{conn: conn, requests: newOutbox[request](conn), waiting: map[uint64]waiter{}, heardAt: c.dialedAt}
 	stop := make(chan struct{})
 	c.current = l
-	c.running.Go(func() { l.requests.run(conn, stop) })
+	c.running.Go(func() { l.requests.run(stop) })
 	c.running.Go(func() {
 		defer context.AfterFunc(c.open, func() { conn.Close() })()
 		err := receive(conn, func(replies []reply) { c.deliver(l, replies) })
@@ -263,3 +273,6 @@ func dial(ctx context.Context, address, hello string) (net.Conn, error) {
 
 // SendsNoKey implements guard.Keyless.
 func (*caller) SendsNoKey() {}
+
+// KeepsNoAttempt implements guard.Forgetful.
+func (*caller) KeepsNoAttempt() {}

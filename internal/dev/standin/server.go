@@ -75,8 +75,12 @@ func (w *world) serve(ctx context.Context, conn net.Conn, web *webPort) {
 	case string(hello) == helloControl:
 		w.serveControl(conn)
 	case bytes.HasPrefix(hello, []byte(http.MethodPost)):
+		unread := w.serveUsualEffects(conn, hello)
+		if unread == nil {
+			break
+		}
 		select {
-		case web.conns <- begun{conn, io.MultiReader(bytes.NewReader(hello), conn)}:
+		case web.conns <- begun{conn, io.MultiReader(bytes.NewReader(unread), conn)}:
 			return
 		case <-ctx.Done():
 		}
@@ -85,10 +89,12 @@ func (w *world) serve(ctx context.Context, conn net.Conn, web *webPort) {
 }
 
 func (w *world) serveCalls(conn net.Conn) {
-	replies, stop := newOutbox[reply](), make(chan struct{})
+	replies, stop := newOutbox[reply](conn), make(chan struct{})
 	var writer sync.WaitGroup
-	writer.Go(func() { replies.run(conn, stop) })
+	writer.Go(func() { replies.run(stop) })
 	_ = receive(conn, func(batch []request) { // however it ends, the caller has gone
+		replies.cork()
+		defer replies.uncork()
 		w.step(func(now int64) {
 			for _, r := range batch {
 				if r.fits() {

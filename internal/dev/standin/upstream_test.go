@@ -23,6 +23,7 @@ type upstream struct {
 	guard.Upstream
 	control *standin.Control
 	stop    func()
+	address string
 }
 
 func startUpstream(t testing.TB, dir string) *upstream {
@@ -34,7 +35,8 @@ func startUpstream(t testing.TB, dir string) *upstream {
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
 	go func() { ended <- standin.ServeUpstream(ctx, listener, dir) }()
-	u := &upstream{TB: t, Upstream: standin.Upstream(listener.Addr().String())}
+	address := listener.Addr().String()
+	u := &upstream{TB: t, Upstream: standin.Upstream(address), address: address}
 	u.stop = sync.OnceFunc(func() {
 		cancel()
 		if err := <-ended; err != nil {

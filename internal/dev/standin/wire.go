@@ -67,31 +67,74 @@ type Status struct {
 // outbox sends what has gathered since its last write as one batch. Its
 // senders bound it: each waits for an answer to what it has put in.
 type outbox[T any] struct {
+	conn  net.Conn
 	mu    sync.Mutex
 	items []T
+	// corks counts the goroutines that are about to call uncork.
+	corks int
 	ready chan struct{}
+
 	// writing is held from taking a batch until it is written.
 	writing sync.Mutex
+	encoder *gob.Encoder
+	batch   []T
 }
 
-func newOutbox[T any]() *outbox[T] { return &outbox[T]{ready: make(chan struct{}, 1)} }
+func newOutbox[T any](conn net.Conn) *outbox[T] {
+	return &outbox[T]{conn: conn, ready: make(chan struct{}, 1), encoder: gob.NewEncoder(conn)}
+}
 
+// put never blocks.
 func (o *outbox[T]) put(items ...T) {
 	o.mu.Lock()
-	first := len(o.items) == 0
+	wakes := len(o.items) == 0 && o.corks == 0
 	o.items = append(o.items, items...)
 	o.mu.Unlock()
-	if first {
-		select {
-		case o.ready <- struct{}{}:
-		default:
-		}
+	if wakes {
+		o.wake()
+	}
+}
+
+func (o *outbox[T]) wake() {
+	select {
+	case o.ready <- struct{}{}:
+	default:
+	}
+}
+
+// cork is for a goroutine that can write what it is about to put in, which spares the writer's wake-up.
+func (o *outbox[T]) cork() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.corks++
+}
+
+// uncork may wait for the connection, but for no other writer.
+func (o *outbox[T]) uncork() {
+	o.mu.Lock()
+	o.corks--
+	o.mu.Unlock()
+	if o.writing.TryLock() {
+		o.writeAndUnlock()
+	} else {
+		o.wake()
+	}
+}
+
+// writeAndUnlock closes a connection that has failed.
+func (o *outbox[T]) writeAndUnlock() {
+	defer o.writing.Unlock()
+	o.mu.Lock()
+	o.batch, o.items = o.items, o.batch[:0]
+	o.mu.Unlock()
+	if len(o.batch) > 0 && o.encoder.Encode(o.batch) != nil {
+		o.conn.Close()
 	}
 }
 
 // withdraw returns once the items that match are written, or never will be. It closes a connection that is stuck.
-func (o *outbox[T]) withdraw(conn net.Conn, matches func(T) bool) {
-	defer time.AfterFunc(maxSilence, func() { conn.Close() }).Stop()
+func (o *outbox[T]) withdraw(matches func(T) bool) {
+	defer time.AfterFunc(maxSilence, func() { o.conn.Close() }).Stop()
 	o.writing.Lock()
 	defer o.writing.Unlock()
 	o.mu.Lock()
@@ -99,11 +142,9 @@ func (o *outbox[T]) withdraw(conn net.Conn, matches func(T) bool) {
 	o.items = slices.DeleteFunc(o.items, matches)
 }
 
-// run writes until stop is closed. It closes the connection when it ends.
-func (o *outbox[T]) run(conn net.Conn, stop <-chan struct{}) {
-	defer conn.Close()
-	encoder := gob.NewEncoder(conn)
-	for batch := []T(nil); ; {
+// run writes what nobody else does, until stop is closed.
+func (o *outbox[T]) run(stop <-chan struct{}) {
+	for {
 		select {
 		case <-stop:
 			return
@@ -112,14 +153,7 @@ func (o *outbox[T]) run(conn net.Conn, stop <-chan struct{}) {
 		// Senders come in bursts, so letting them run first saves most writes.
 		runtime.Gosched()
 		o.writing.Lock()
-		o.mu.Lock()
-		batch, o.items = o.items, batch[:0]
-		o.mu.Unlock()
-		err := encoder.Encode(batch)
-		o.writing.Unlock()
-		if err != nil {
-			return
-		}
+		o.writeAndUnlock()
 	}
 }
 
