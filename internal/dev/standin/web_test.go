@@ -42,7 +42,8 @@ func TestEffectsOverHTTPGetTheSameAnswersOnBothPaths(t *testing.T) {
 					must.Get(conn.Write(part))
 				}
 				for range requests {
-					response := must.Get(http.ReadResponse(in, nil))
+					response, err := http.ReadResponse(in, nil)
+					must.Do(t, err)
 					statuses = append(statuses, response.StatusCode)
 					must.Get(io.Copy(io.Discard, response.Body))
 					must.Do(t, response.Body.Close())
