@@ -56,9 +56,6 @@ type call struct {
 
 // World has two shards, and two partitions each of the atomic "pay" and the external "mail".
 type World struct {
-	// Awaited is that of all partitions.
-	Awaited sink.Awaited
-
 	T       *testing.T
 	Now     time.Duration
 	Layout  *topology.Map
@@ -138,8 +135,9 @@ func (w *World) start(spec *topology.Group, db store.DB, index uint64) {
 	open := authority.Open(authority.Config{SigningKeyID: "authority"})
 	if spec.Kind == topology.KindSink {
 		open = sink.Open(sink.Config{
-			Cluster: Cluster, Signers: w.Signers, Archive: w.SinkArchive, Awaited: &w.Awaited,
-			Atomic: map[string]service.Atomic{spec.Service: counter{}}, LedgerMemory: 1 << 20,
+			Cluster: Cluster, Signers: w.Signers, Archive: w.SinkArchive,
+			NoteAwaited: func(id topology.GroupID, awaited bool) { w.Groups[id].Awaited = awaited },
+			Atomic:      map[string]service.Atomic{spec.Service: counter{}}, LedgerMemory: 1 << 20,
 		})
 	}
 	g := &Group{w: w, Spec: spec, DB: db, Machine: open(spec, db), index: index}
@@ -244,6 +242,9 @@ func (p *Pending) Wait() (proto.Message, error) {
 
 // Group is one run of a group's machine, and its replica.Leader.
 type Group struct {
+	// Awaited is what a partition has last told sink.Config.NoteAwaited.
+	Awaited bool
+
 	w       *World
 	Spec    *topology.Group
 	DB      store.DB

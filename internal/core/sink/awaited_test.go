@@ -11,13 +11,13 @@ import (
 func TestTheAPILearnsWhileARevokeWaitsForAPermit(t *testing.T) {
 	w := coretest.NewWorld(t)
 	c := w.Carrier(w.Root("r", 0, "mail"), "c", "mail")
-	awaited := w.Awaited.At(w.Layout.Partition("mail", c.Home()).ID)
+	partition := w.Groups[w.Layout.Partition("mail", c.Home()).ID]
 	settle := w.Permit(c, "k", ident.Committed)
-	w.Check(!awaited.Load(), "a live root's permit is awaited")
+	w.Check(!partition.Awaited, "a live root's permit is awaited")
 	w.Revoke(c.Birth)
 	w.Run(coretest.Lease)
-	w.Check(awaited.Load(), "a fenced root's permit is not awaited")
+	w.Check(partition.Awaited, "a fenced root's permit is not awaited")
 	w.Expect(settle, sink.Recorded)
 	w.Acknowledge(c.Birth)
-	w.Check(!awaited.Load(), "a closed permit is awaited")
+	w.Check(!partition.Awaited, "a closed permit is awaited")
 }

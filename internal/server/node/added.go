@@ -76,7 +76,7 @@ func (n *node) openWith(c *config.Node) replica.Open {
 		LedgerMemory: n.shareOf(topology.KindSink, int64(n.config.LedgerMemoryMiB)<<20, ledgersPart),
 		CacheBytes:   n.shareOf(topology.KindSink, sink.DefaultCacheBytes, statesPart),
 		Archive:      n.keeper.GroupsOf(c),
-		Declarations: n.cache.Declarations, Awaited: &n.awaited,
+		Declarations: n.cache.Declarations, NoteAwaited: n.awaited.Note,
 	})
 }
 

@@ -38,7 +38,7 @@ type station struct {
 	*Server
 	routes  *topology.Map
 	keyring *token.Keyring
-	awaited sink.Awaited
+	awaited Awaited
 	// unleased takes the node's lease away.
 	unleased atomic.Bool
 
@@ -259,7 +259,7 @@ func TestASettlementWaitsForTheRoundUnlessARevokeWaitsForPermits(t *testing.T) {
 		var c caller
 		s.offer(&c, false, "settle/a", "mail/b")
 		s.expectSent(t)
-		s.awaited.At(s.routes.Partitions("mail")[0].ID).Store(true)
+		s.awaited.Note(s.routes.Partitions("mail")[0].ID, true)
 		s.offer(&c, false, "settle/c")
 		s.expectSent(t, "mail a c now")
 		s.round()
