@@ -39,7 +39,7 @@ spec:
   nodeSelector: {{ toJson $.Values.nodeSelector }}
   tolerations: {{ toJson $.Values.tolerations }}
   priorityClassName: {{ quote $.Values.priorityClassName }}
-  # A proxy lets its calls end first, which can take 70 s.
+  # A proxy lets its calls end first, which can take 70 s. An edge needs 7 s more, for its preStop and its last callers.
   terminationGracePeriodSeconds: 95
   securityContext:
     runAsNonRoot: true

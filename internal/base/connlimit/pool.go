@@ -31,6 +31,8 @@ type Limits struct {
 	KnownBytes, AnonymousBytes int64
 	// AnonymousLife, if set, is how long a connection may stay anonymous.
 	AnonymousLife time.Duration
+	// MinAge and MaxAge, if set, are the range of the ages at which connections should leave (age.go).
+	MinAge, MaxAge time.Duration
 	// StartsPerSecond, if set, is how many new connections are read from in a second. The others wait their turn.
 	StartsPerSecond int
 	// FreeStuckCallers lets BeginSoleCall ask for refusals, which end a loop of timeouts and handshakes (haste.go).
@@ -79,12 +81,16 @@ type Pool struct {
 	began  time.Time
 	starts *startQueue
 	haste  haste
+	// partedAt is 0 until all connections should leave, and then the time of the last call.
+	partedAt atomic.Int64
 
 	mu                       sync.Mutex
 	anonymous, known         class
 	forConnections, forBytes evictions
 	// forFiles counts the connections that could not be accepted for lack of a file.
 	forFiles evictions
+	// agePart is where the last connection's age lies in its range.
+	agePart float64
 }
 
 // evictions counts the connections that were closed for one cause.
@@ -121,6 +127,7 @@ func (p *Pool) Add(socket net.Conn) *Conn {
 		victim = p.anonymous.mostConnected().conns.Front().Value.(*Conn)
 		p.remove(victim, &p.forConnections)
 	}
+	c.leaveAt = p.nextLeaveAt()
 	p.move(c, &p.anonymous, Caller{Name: host})
 	if life := p.limits.AnonymousLife; life > 0 {
 		c.expiry = time.AfterFunc(life, func() { c.Close() })

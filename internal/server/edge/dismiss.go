@@ -25,6 +25,12 @@ const (
 	failingLimit = 2 * time.Second
 	// failuresLapse is more than the SDKs wait between two attempts.
 	failuresLapse = 10 * time.Second
+
+	// A connection that is in use ends at an age in this range. Each costs a handshake, and an edge that has returned
+	// has half of its share of the callers within about a minute.
+	minConnectionAge, maxConnectionAge = 20 * time.Second, 4 * time.Minute
+	// An edge that stops serves its open connections until no call has come for partingQuiet, or for partingLimit.
+	partingQuiet, partingLimit = 250 * time.Millisecond, 2 * time.Second
 )
 
 var (
@@ -100,10 +106,14 @@ func (e *edge) dismissWhileCutOff(ctx context.Context, dismiss func(why error)) 
 	})
 }
 
+func (e *edge) closesAfterAnswer(conn *connlimit.Conn) bool {
+	return conn.ShouldLeave() || e.whyDismiss(conn) != nil
+}
+
 // closingDismissed is for the requests that net/http serves. An upgrade needs the header for itself.
 func (e *edge) closingDismissed(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if e.whyDismiss(connlimit.FromContext(r.Context())) != nil && r.Header.Get("Upgrade") == "" {
+		if e.closesAfterAnswer(connlimit.FromContext(r.Context())) && r.Header.Get("Upgrade") == "" {
 			w.Header().Set("Connection", "close")
 		}
 		next.ServeHTTP(w, r)

@@ -1,6 +1,7 @@
 package rpcserver
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -23,9 +24,14 @@ const (
 	smallBody = 16 << 10
 	// closingTimeout is how long a caller gets to read the last frames. To close sooner could reset the connection.
 	closingTimeout = time.Second
+	// crossingTime is how long calls are still served after an invitation to leave.
+	crossingTime = time.Second
 )
 
-var errIdle = reason.Unavailable.Errorf("the connection has been idle; open another")
+var (
+	errIdle = reason.Unavailable.Errorf("the connection has been idle; open another")
+	errOld  = reason.Unavailable.Errorf("the connection has reached its age; open another")
+)
 
 // frameConn is a connection that speaks frames. It has one goroutine, which reads, or lends the socket to a loop.
 // Whoever has an answer writes it, which never blocks. It is an intake.Caller.
@@ -53,10 +59,12 @@ type frameConn struct {
 	calls map[uint32]*frameCall
 	// leaving is why the caller was told to go away.
 	// quiet counts the server's sweeps since a frame began or a call ended.
-	leaving  error
-	quiet    int
-	midFrame bool
-	closing  sync.Once
+	leaving error
+	// isInvited says that it has been told, while its calls are still served.
+	isInvited bool
+	quiet     int
+	midFrame  bool
+	closing   sync.Once
 }
 
 // arrival is the memory for one frame. A connection has none while it waits for a header.
@@ -172,6 +180,9 @@ func (c *frameConn) takeBatch(f framing.Frame, batch *intake.Batch) error {
 	refusal := c.leaving
 	c.open += len(batch.Calls)
 	c.mu.Unlock()
+	if c.limited.ShouldLeave() {
+		c.invite(nil)
+	}
 	if c.server.config.Callers.OperatorsOnly {
 		refusal = errOperatorsOnly
 	}
@@ -213,6 +224,24 @@ func (c *frameConn) goAway(why error) {
 		c.out.add(framing.GoingAway, 0, encodeError(why))
 		c.flush()
 	}
+}
+
+// invite tells the caller to go away, and still serves the calls that cross that message.
+// Without a reason, the caller may connect to the same address at once.
+func (c *frameConn) invite(why error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.leaving != nil || c.isInvited {
+		return
+	}
+	var body []byte
+	if why != nil {
+		body = encodeError(why)
+	}
+	c.isInvited = true
+	c.out.add(framing.GoingAway, 0, body)
+	c.flush()
+	time.AfterFunc(crossingTime, func() { c.goAway(cmp.Or[error](why, errOld)) })
 }
 
 func encodeError(err error) []byte {

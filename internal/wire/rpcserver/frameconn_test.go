@@ -32,6 +32,7 @@ type frameRig struct {
 	apiv1.UnimplementedSinkServer
 	*testing.T
 	server  *Server
+	pool    *connlimit.Pool
 	web     *httptest.Server
 	tickets chan intake.Ticket
 }
@@ -45,8 +46,8 @@ func newFrameRig(t *testing.T) *frameRig {
 	})
 	apiv1.RegisterSinkServer(r.server, r)
 	r.web = httptest.NewUnstartedServer(r.server)
-	pool := connlimit.New(connlimit.Limits{Connections: 64, KnownBytes: 1 << 30, AnonymousBytes: 1 << 30})
-	r.web.Listener = pool.Listener(must.Get(readloop.Listener(t.Context(), r.web.Listener, nil)))
+	r.pool = connlimit.New(connlimit.Limits{Connections: 64, KnownBytes: 1 << 30, AnonymousBytes: 1 << 30})
+	r.web.Listener = r.pool.Listener(must.Get(readloop.Listener(t.Context(), r.web.Listener, nil)))
 	connlimit.Watch(r.web.Config, nil)
 	r.web.StartTLS()
 	t.Cleanup(r.web.Close)
@@ -232,6 +233,36 @@ func TestAStoppingServerAnswersWhatItHasAndRefusesTheRest(t *testing.T) {
 	r.answer(nil)
 	c.expect(framing.SinkAnswers)
 	r.server.Drain(closingTimeout)
+}
+
+func TestACallThatCrossesAnInvitationToLeaveIsServed(t *testing.T) {
+	for name, invite := range map[string]func(*frameRig, frameCaller){
+		"a stop": func(r *frameRig, c frameCaller) {
+			r.server.AnnounceStop()
+			c.expectError(framing.GoingAway, reason.Unavailable)
+			c.send(framing.SinkBatch, 0, framing.AppendBatched(nil, framing.Commit, 1, nil))
+		},
+		"old age": func(r *frameRig, c frameCaller) {
+			r.pool.Part(0, 0)
+			c.send(framing.SinkBatch, 0, framing.AppendBatched(nil, framing.Commit, 1, nil))
+			if why := c.expect(framing.GoingAway); len(why) != 0 {
+				c.Errorf("the server gave the reason %q", why)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newFrameRig(t)
+			c := r.dial()
+			invite(r, c)
+			// A caller that stays is sent away for good, and still gets its answer.
+			c.expectError(framing.GoingAway, reason.Unavailable)
+			r.answer(nil)
+			c.expect(framing.SinkAnswers)
+			if _, err := c.frames.Next(); !errors.Is(err, io.EOF) {
+				t.Errorf("the connection ended with %v", err)
+			}
+		})
+	}
 }
 
 func TestACallKeepsItsKeyAndEndsWhenCanceled(t *testing.T) {

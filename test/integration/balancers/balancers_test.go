@@ -81,14 +81,19 @@ func commitJSON(web *http.Client, url string, commit *apiv1.CommitRequest) error
 	return nil
 }
 
-func TestCallersKeepToTheBalancerWhileAnEdgeDies(t *testing.T) {
-	f := fleet.Start(t, local.Spec{TLS: true, Shards: 1, Edges: 2, Services: fleet.StandIns("payments")})
+// configurations returns the text, the program and the configuration of each of the page's examples.
+func configurations(t *testing.T) [][]string {
 	page := must.Get(os.ReadFile(filepath.Join(guides.Root(t), "docs", "edges.md")))
 	examples := example.FindAllStringSubmatch(string(page), -1)
 	if len(examples) != 3 {
 		t.Fatalf("the page has %d configurations", len(examples))
 	}
-	for i, found := range examples {
+	return examples
+}
+
+func TestCallersKeepToTheBalancerWhileAnEdgeDies(t *testing.T) {
+	f := fleet.Start(t, local.Spec{TLS: true, Shards: 1, Edges: 2, Services: fleet.StandIns("payments")})
+	for i, found := range configurations(t) {
 		root := fmt.Sprint(found[1], i)
 		t.Run(root, func(t *testing.T) { liveAndRevoke(t, f, balance(t, f, found[1], found[2]), root) })
 	}
