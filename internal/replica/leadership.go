@@ -45,6 +45,9 @@ type leadership struct {
 	gathering, confirming []func()
 	readContext           []byte
 	confirmed             []confirmedReads
+	// patient has this turn's reads for gathered requests, and riding those that wait for an entry to confirm them.
+	patient []func()
+	riding  []confirmedReads
 
 	handover
 	// changeIndex is the last change of members that this leadership proposed.
@@ -171,7 +174,13 @@ func (l *leadership) flush() {
 		l.r.raft.propose(l.unsent...)
 		l.lastIndex += uint64(len(l.unsent))
 		l.unsent, l.hurried, l.r.spare.hurried = nil, false, l.hurried || l.r.spare.hurried
+		// A majority acknowledges these entries in this term, and after the reads came. So that confirms the reads as
+		// heartbeats would, and spares four messages.
+		if len(l.patient) > 0 {
+			l.riding, l.patient = append(l.riding, confirmedReads{l.lastIndex, l.patient}), nil
+		}
 	}
+	l.gathering, l.patient = append(l.gathering, l.patient...), nil
 	if len(l.gathering) > 0 && len(l.confirming) == 0 {
 		l.r.reads++
 		l.confirming, l.gathering, l.readContext = l.gathering, nil, codec.AppendNumbers(nil, l.r.reads)
@@ -184,6 +193,7 @@ func (l *leadership) apply(entry Entry) {
 	if g := l.r.group(); g != nil && (g.Kind == topology.KindAuthority || g.Kind == topology.KindControl) {
 		commits = &timing.ShardCommit
 	}
+	l.r.spare.noteCommit(l.r.now - l.callbacks[0].proposedAt)
 	commits.Observe(l.r.now-l.callbacks[0].proposedAt, 1)
 	l.callbacks[0], l.callbacks = callback{}, l.callbacks[1:]
 	l.unappliedBytes -= len(entry.Data)
@@ -200,11 +210,13 @@ func (l *leadership) finishReads(states []raft.ReadState) (progressed bool) {
 			l.confirming, progressed = nil, true
 		}
 	}
-	for len(l.confirmed) > 0 && l.confirmed[0].index <= l.r.applied.index {
-		for _, ready := range l.confirmed[0].ready {
-			ready()
+	for _, reads := range [...]*[]confirmedReads{&l.confirmed, &l.riding} {
+		for len(*reads) > 0 && (*reads)[0].index <= l.r.applied.index {
+			for _, ready := range (*reads)[0].ready {
+				ready()
+			}
+			*reads, progressed = slices.Delete(*reads, 0, 1), true
 		}
-		l.confirmed, progressed = slices.Delete(l.confirmed, 0, 1), true
 	}
 	return progressed
 }
@@ -253,6 +265,10 @@ func (l *leadership) Round() bool { return l.r.mailbox.Round() }
 func (l *leadership) CheckpointSoon() { l.r.dueAt = 0 }
 
 func (l *leadership) Read(ready func()) {
+	if l.taking != nil && l.taking.Gathered && l.taking.Class == calls.Normal {
+		l.patient = append(l.patient, ready)
+		return
+	}
 	if l.taking == nil || l.taking.Class != calls.Background {
 		l.gathering = append(l.gathering, ready)
 		return

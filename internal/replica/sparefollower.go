@@ -14,8 +14,8 @@ const (
 	// maxHold and maxHeldBytes bound what the spare follower lacks.
 	maxHold      = 10 * time.Millisecond
 	maxHeldBytes = 256 << 10
-	// hedgeAfter is how long an entry may stay uncommitted before the spare gets it too.
-	hedgeAfter = 3 * time.Millisecond
+	// The spare gets an entry too once that has taken twice as long as usual to commit, and at least minHedge.
+	minHedge = 3 * time.Millisecond
 )
 
 // spareFollower holds back a busy leader's appends to one of its two followers.
@@ -31,6 +31,17 @@ type spareFollower struct {
 	bytes     int
 	// hurried is set while entries that a revoke waits for are being sent, and then nothing is held.
 	hurried bool
+	// usualCommit is a moving average.
+	usualCommit time.Duration
+}
+
+func (t *spareFollower) noteCommit(took time.Duration) {
+	const weight = 16
+	t.usualCommit += (min(took, maxHold) - t.usualCommit) / weight
+}
+
+func (t *spareFollower) hedgeAfter() time.Duration {
+	return min(max(2*t.usualCommit, minHedge), maxHold)
 }
 
 type heldAppend struct {
@@ -104,7 +115,7 @@ func (r *replica) stepSpare() (wake Instant) {
 	}
 	wake, hedgeAt := nextMultiple(held[0].at, maxHold), Never
 	if i := slices.IndexFunc(held, func(h heldAppend) bool { return h.index > r.commit }); i >= 0 {
-		hedgeAt = held[i].at + hedgeAfter
+		hedgeAt = held[i].at + r.spare.hedgeAfter()
 	}
 	if r.now < min(wake, hedgeAt) {
 		return min(wake, hedgeAt)

@@ -127,7 +127,11 @@ func Start(config Config) (*Host, error) {
 	}
 	h.watchStores(config.DataDir)
 	h.shell.Background(func() {
-		if err := sampleWaits(h.shell.stopped, h.NoteWait); err != nil {
+		err := sampleWaits(h.shell.stopped, func(wait time.Duration) {
+			h.NoteWait(wait)
+			h.shell.runners.noteWait(wait)
+		})
+		if err != nil {
 			config.Log.Warn("this node cannot measure its waits for a processor, so its leaders will stay "+
 				"if the machine is starved", "error", err)
 		}

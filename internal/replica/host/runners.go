@@ -15,10 +15,6 @@ const (
 	// Another runner is woken when the queue holds workPerRunner for each, or has not moved for that long.
 	// What turns have put out leaves after as long too, even if the queue is never empty.
 	workPerRunner = 500 * time.Microsecond
-	// The next round begins gapPerCall after the last for each call in that but the first, up to maxGap.
-	// So a lone caller never waits, and many share each round's messages and syncs.
-	// maxGap is a little less than a busy client's linger, so that its batch begins a round at once.
-	gapPerCall, maxGap = 500 * time.Microsecond, 2500 * time.Microsecond
 	// stuckAfter is when the timer looks at the queue, if nothing else does. Nobody waits for a task that is older.
 	stuckAfter = 5 * time.Millisecond
 	// maxSleep keeps the arithmetic of an actor that never wants to wake within range.
@@ -64,6 +60,8 @@ type runners struct {
 	gathering []*mailbox
 	calls     int
 	nextRound replica.Instant
+	// usualWait is a moving average of how long the machine keeps a thread from running.
+	usualWait time.Duration
 	// preludes run before the next round. inPrelude says that some are under way, and that the round waits for them.
 	preludes  []Prelude
 	inPrelude bool
@@ -167,29 +165,6 @@ func (r *runners) schedule(m *mailbox) {
 	m.scheduled = true
 }
 
-// gather enlists an actor for the next round. A runner begins that, so calls that are posted together share it.
-func (r *runners) gather(m *mailbox) {
-	if r.calls++; m.called {
-		return
-	}
-	if !m.gathering {
-		m.gathering, r.gathering = true, append(r.gathering, m)
-	}
-	r.askForRound()
-}
-
-func (r *runners) askForRound() {
-	if r.inPrelude {
-		return
-	}
-	now := r.now()
-	r.earliest = min(r.earliest, r.nextRound)
-	if r.earliest > now {
-		r.setTimer(min(r.timerAt, r.earliest), now)
-	}
-	r.summon(now)
-}
-
 // expire queues the turns whose time has come.
 func (r *runners) expire(now replica.Instant) {
 	if now < r.earliest {
@@ -209,17 +184,6 @@ func (r *runners) expire(now replica.Instant) {
 		}
 	}
 	r.findEarliest()
-}
-
-func (r *runners) wantsRound() bool { return len(r.gathering)+len(r.preludes) > 0 && !r.inPrelude }
-
-func (r *runners) beginRound(now replica.Instant) {
-	r.nextRound, r.calls = now+min(time.Duration(r.calls-1)*gapPerCall, maxGap), 0
-	for _, m := range r.gathering {
-		m.gathering, m.called = false, true
-		r.schedule(m)
-	}
-	r.gathering = r.gathering[:0]
 }
 
 func (r *runners) findEarliest() {

@@ -190,3 +190,35 @@ func TestActorsWakeAtTheirOwnTimes(t *testing.T) {
 		}
 	})
 }
+
+func TestRoundsAreRarerOnlyWhileTheMachineIsCrowded(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		m := b.actor("group")
+		expectGap := func(calls int, gap time.Duration) {
+			t.Helper()
+			time.Sleep(time.Second)
+			m.Post(replica.Urgent, func() {
+				for range calls {
+					m.Post(replica.Gathered, func() {})
+				}
+			})
+			synctest.Wait()
+			m.Post(replica.Gathered, b.note("effect"))
+			if gap > 0 {
+				b.expect(t, gap-1, "")
+			}
+			b.expect(t, min(gap, 1), "effect")
+		}
+		for range 100 {
+			b.noteWait(2 * time.Millisecond)
+		}
+		expectGap(100, maxStretch*maxGap)
+		expectGap(1, 0)
+		for range 1000 {
+			b.noteWait(0)
+		}
+		expectGap(100, maxGap)
+		b.noteWait(time.Minute)
+		expectGap(100, maxGap)
+	})
+}
