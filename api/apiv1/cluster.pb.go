@@ -1406,7 +1406,9 @@ type NodeStatus struct {
 	// Those of the keys that it started with. A release before cluster version 6 gives none.
 	Fingerprints *KeyFingerprints `protobuf:"bytes,210,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	// The archive's location in the node's settings. Nodes before release 0.7.0 do not say.
-	Archive       string `protobuf:"bytes,711,opt,name=archive,proto3" json:"archive,omitempty"`
+	Archive string `protobuf:"bytes,711,opt,name=archive,proto3" json:"archive,omitempty"`
+	// Its own, and those that edges have told it. Health has them in its loads. Release 0.7.0 gives none.
+	Loads         []*Load `protobuf:"bytes,900,rep,name=loads,proto3" json:"loads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1649,6 +1651,13 @@ func (x *NodeStatus) GetArchive() string {
 		return x.Archive
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetLoads() []*Load {
+	if x != nil {
+		return x.Loads
+	}
+	return nil
 }
 
 type ReplicaStatus struct {
@@ -1970,7 +1979,13 @@ type Health struct {
 	// They also name the nodes that have no room to catch up by a snapshot.
 	Repairs []string `protobuf:"bytes,300,rep,name=repairs,proto3" json:"repairs,omitempty"`
 	// The suspensions of whole services. ListServiceSuspensions says how far each has come.
-	Suspensions   []*ServiceSuspension `protobuf:"bytes,500,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
+	Suspensions []*ServiceSuspension `protobuf:"bytes,500,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
+	// How near the cluster is to its capacity, in words. It is empty while no process has run for two seconds.
+	Load string `protobuf:"bytes,900,opt,name=load,proto3" json:"load,omitempty"`
+	// The disks, upstreams and full processes that make calls slow, in words. They are not problems.
+	Slow []string `protobuf:"bytes,901,rep,name=slow,proto3" json:"slow,omitempty"`
+	// The figures behind those two, for each node and edge.
+	Loads         []*Load `protobuf:"bytes,902,rep,name=loads,proto3" json:"loads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2089,6 +2104,168 @@ func (x *Health) GetSuspensions() []*ServiceSuspension {
 	return nil
 }
 
+func (x *Health) GetLoad() string {
+	if x != nil {
+		return x.Load
+	}
+	return ""
+}
+
+func (x *Health) GetSlow() []string {
+	if x != nil {
+		return x.Slow
+	}
+	return nil
+}
+
+func (x *Health) GetLoads() []*Load {
+	if x != nil {
+		return x.Loads
+	}
+	return nil
+}
+
+// What one process has done in the last ten seconds. A time is a typical one, and is 0 for a step that was rare.
+type Load struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "node NAME" or "edge NAME".
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The use of whatever is fullest, and what that is, in words: its threads, its machine's cores, or one group's core.
+	BusyPercent uint32 `protobuf:"varint,2,opt,name=busy_percent,json=busyPercent,proto3" json:"busy_percent,omitempty"`
+	Busiest     string `protobuf:"bytes,3,opt,name=busiest,proto3" json:"busiest,omitempty"`
+	// How long a call waits for its turn: at a partition's leader, or in its socket at an edge.
+	WaitMicros uint32 `protobuf:"varint,4,opt,name=wait_micros,json=waitMicros,proto3" json:"wait_micros,omitempty"`
+	SyncMicros uint32 `protobuf:"varint,5,opt,name=sync_micros,json=syncMicros,proto3" json:"sync_micros,omitempty"`
+	// The three slowest that this process calls.
+	Upstreams     []*UpstreamTime `protobuf:"bytes,6,rep,name=upstreams,proto3" json:"upstreams,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Load) Reset() {
+	*x = Load{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Load) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Load) ProtoMessage() {}
+
+func (x *Load) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Load.ProtoReflect.Descriptor instead.
+func (*Load) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Load) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Load) GetBusyPercent() uint32 {
+	if x != nil {
+		return x.BusyPercent
+	}
+	return 0
+}
+
+func (x *Load) GetBusiest() string {
+	if x != nil {
+		return x.Busiest
+	}
+	return ""
+}
+
+func (x *Load) GetWaitMicros() uint32 {
+	if x != nil {
+		return x.WaitMicros
+	}
+	return 0
+}
+
+func (x *Load) GetSyncMicros() uint32 {
+	if x != nil {
+		return x.SyncMicros
+	}
+	return 0
+}
+
+func (x *Load) GetUpstreams() []*UpstreamTime {
+	if x != nil {
+		return x.Upstreams
+	}
+	return nil
+}
+
+type UpstreamTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Micros        uint32                 `protobuf:"varint,2,opt,name=micros,proto3" json:"micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpstreamTime) Reset() {
+	*x = UpstreamTime{}
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpstreamTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpstreamTime) ProtoMessage() {}
+
+func (x *UpstreamTime) ProtoReflect() protoreflect.Message {
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpstreamTime.ProtoReflect.Descriptor instead.
+func (*UpstreamTime) Descriptor() ([]byte, []int) {
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *UpstreamTime) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *UpstreamTime) GetMicros() uint32 {
+	if x != nil {
+		return x.Micros
+	}
+	return 0
+}
+
 // Says what the cluster has found by reading its archive through, again and again.
 type ScrubHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2103,7 +2280,7 @@ type ScrubHealth struct {
 
 func (x *ScrubHealth) Reset() {
 	*x = ScrubHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2292,7 @@ func (x *ScrubHealth) String() string {
 func (*ScrubHealth) ProtoMessage() {}
 
 func (x *ScrubHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[23]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2305,7 @@ func (x *ScrubHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubHealth.ProtoReflect.Descriptor instead.
 func (*ScrubHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ScrubHealth) GetPasses() uint64 {
@@ -2164,7 +2341,7 @@ type KeyFingerprints struct {
 
 func (x *KeyFingerprints) Reset() {
 	*x = KeyFingerprints{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2353,7 @@ func (x *KeyFingerprints) String() string {
 func (*KeyFingerprints) ProtoMessage() {}
 
 func (x *KeyFingerprints) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[24]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2366,7 @@ func (x *KeyFingerprints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyFingerprints.ProtoReflect.Descriptor instead.
 func (*KeyFingerprints) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *KeyFingerprints) GetRevision() uint64 {
@@ -2218,7 +2395,7 @@ type KeyListFingerprints struct {
 
 func (x *KeyListFingerprints) Reset() {
 	*x = KeyListFingerprints{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2407,7 @@ func (x *KeyListFingerprints) String() string {
 func (*KeyListFingerprints) ProtoMessage() {}
 
 func (x *KeyListFingerprints) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[25]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2420,7 @@ func (x *KeyListFingerprints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyListFingerprints.ProtoReflect.Descriptor instead.
 func (*KeyListFingerprints) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *KeyListFingerprints) GetWhole() []byte {
@@ -2274,7 +2451,7 @@ type RegisterKeysRequest struct {
 
 func (x *RegisterKeysRequest) Reset() {
 	*x = RegisterKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2463,7 @@ func (x *RegisterKeysRequest) String() string {
 func (*RegisterKeysRequest) ProtoMessage() {}
 
 func (x *RegisterKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[26]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2476,7 @@ func (x *RegisterKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterKeysRequest.ProtoReflect.Descriptor instead.
 func (*RegisterKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RegisterKeysRequest) GetBefore() *KeyFingerprints {
@@ -2340,7 +2517,7 @@ type RestorePointHealth struct {
 
 func (x *RestorePointHealth) Reset() {
 	*x = RestorePointHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2529,7 @@ func (x *RestorePointHealth) String() string {
 func (*RestorePointHealth) ProtoMessage() {}
 
 func (x *RestorePointHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[27]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2542,7 @@ func (x *RestorePointHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePointHealth.ProtoReflect.Descriptor instead.
 func (*RestorePointHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RestorePointHealth) GetNumber() uint64 {
@@ -2407,7 +2584,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2596,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[28]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2609,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeHealth) GetNode() *Node {
@@ -2470,7 +2647,7 @@ type ArchiveHealth struct {
 
 func (x *ArchiveHealth) Reset() {
 	*x = ArchiveHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2659,7 @@ func (x *ArchiveHealth) String() string {
 func (*ArchiveHealth) ProtoMessage() {}
 
 func (x *ArchiveHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[29]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2672,7 @@ func (x *ArchiveHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveHealth.ProtoReflect.Descriptor instead.
 func (*ArchiveHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ArchiveHealth) GetLagMs() uint64 {
@@ -2593,7 +2770,7 @@ type GroupHealth struct {
 
 func (x *GroupHealth) Reset() {
 	*x = GroupHealth{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2782,7 @@ func (x *GroupHealth) String() string {
 func (*GroupHealth) ProtoMessage() {}
 
 func (x *GroupHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[30]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2795,7 @@ func (x *GroupHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHealth.ProtoReflect.Descriptor instead.
 func (*GroupHealth) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GroupHealth) GetId() uint32 {
@@ -2812,7 +2989,7 @@ type CheckRestartRequest struct {
 
 func (x *CheckRestartRequest) Reset() {
 	*x = CheckRestartRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3001,7 @@ func (x *CheckRestartRequest) String() string {
 func (*CheckRestartRequest) ProtoMessage() {}
 
 func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[31]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3014,7 @@ func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartRequest.ProtoReflect.Descriptor instead.
 func (*CheckRestartRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CheckRestartRequest) GetNode() string {
@@ -2858,7 +3035,7 @@ type CheckRestartResponse struct {
 
 func (x *CheckRestartResponse) Reset() {
 	*x = CheckRestartResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2870,7 +3047,7 @@ func (x *CheckRestartResponse) String() string {
 func (*CheckRestartResponse) ProtoMessage() {}
 
 func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[32]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2883,7 +3060,7 @@ func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartResponse.ProtoReflect.Descriptor instead.
 func (*CheckRestartResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CheckRestartResponse) GetSafe() bool {
@@ -2915,7 +3092,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3104,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[33]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3117,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *VouchRequest) GetNode() string {
@@ -2976,7 +3153,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2988,7 +3165,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[34]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3001,7 +3178,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *VouchResponse) GetGroups() []string {
@@ -3030,7 +3207,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3219,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[35]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3232,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AddNodeRequest) GetNode() *Node {
@@ -3085,7 +3262,7 @@ type MoveReplicaRequest struct {
 
 func (x *MoveReplicaRequest) Reset() {
 	*x = MoveReplicaRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3274,7 @@ func (x *MoveReplicaRequest) String() string {
 func (*MoveReplicaRequest) ProtoMessage() {}
 
 func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[36]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3287,7 @@ func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplicaRequest.ProtoReflect.Descriptor instead.
 func (*MoveReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MoveReplicaRequest) GetGroup() string {
@@ -3156,7 +3333,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3345,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[37]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3358,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReplaceNodeRequest) GetFrom() string {
@@ -3224,7 +3401,7 @@ type SetLeaderZonesRequest struct {
 
 func (x *SetLeaderZonesRequest) Reset() {
 	*x = SetLeaderZonesRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3413,7 @@ func (x *SetLeaderZonesRequest) String() string {
 func (*SetLeaderZonesRequest) ProtoMessage() {}
 
 func (x *SetLeaderZonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[38]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3426,7 @@ func (x *SetLeaderZonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLeaderZonesRequest.ProtoReflect.Descriptor instead.
 func (*SetLeaderZonesRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetLeaderZonesRequest) GetZones() []string {
@@ -3281,7 +3458,7 @@ type SetAddressRequest struct {
 
 func (x *SetAddressRequest) Reset() {
 	*x = SetAddressRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3470,7 @@ func (x *SetAddressRequest) String() string {
 func (*SetAddressRequest) ProtoMessage() {}
 
 func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[39]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3483,7 @@ func (x *SetAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAddressRequest.ProtoReflect.Descriptor instead.
 func (*SetAddressRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetAddressRequest) GetNode() *Node {
@@ -3341,7 +3518,7 @@ type RetireSecretsRequest struct {
 
 func (x *RetireSecretsRequest) Reset() {
 	*x = RetireSecretsRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3530,7 @@ func (x *RetireSecretsRequest) String() string {
 func (*RetireSecretsRequest) ProtoMessage() {}
 
 func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[40]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3543,7 @@ func (x *RetireSecretsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSecretsRequest.ProtoReflect.Descriptor instead.
 func (*RetireSecretsRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RetireSecretsRequest) GetRetire() *RetiredSecrets {
@@ -3397,7 +3574,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3409,7 +3586,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[41]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3422,7 +3599,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -3467,7 +3644,7 @@ type AddServiceRequest struct {
 
 func (x *AddServiceRequest) Reset() {
 	*x = AddServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3479,7 +3656,7 @@ func (x *AddServiceRequest) String() string {
 func (*AddServiceRequest) ProtoMessage() {}
 
 func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[42]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3669,7 @@ func (x *AddServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddServiceRequest.ProtoReflect.Descriptor instead.
 func (*AddServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AddServiceRequest) GetService() *Service {
@@ -3548,7 +3725,7 @@ type RemoveServiceRequest struct {
 
 func (x *RemoveServiceRequest) Reset() {
 	*x = RemoveServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3560,7 +3737,7 @@ func (x *RemoveServiceRequest) String() string {
 func (*RemoveServiceRequest) ProtoMessage() {}
 
 func (x *RemoveServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[43]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3573,7 +3750,7 @@ func (x *RemoveServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveServiceRequest.ProtoReflect.Descriptor instead.
 func (*RemoveServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{43}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RemoveServiceRequest) GetService() string {
@@ -3606,7 +3783,7 @@ type GrowServiceRequest struct {
 
 func (x *GrowServiceRequest) Reset() {
 	*x = GrowServiceRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3795,7 @@ func (x *GrowServiceRequest) String() string {
 func (*GrowServiceRequest) ProtoMessage() {}
 
 func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[44]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +3808,7 @@ func (x *GrowServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowServiceRequest.ProtoReflect.Descriptor instead.
 func (*GrowServiceRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{44}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GrowServiceRequest) GetService() string {
@@ -3677,7 +3854,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3689,7 +3866,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[45]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3702,7 +3879,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{45}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DeclareRequest) GetService() string {
@@ -3747,7 +3924,7 @@ type ObserveRequest struct {
 
 func (x *ObserveRequest) Reset() {
 	*x = ObserveRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3759,7 +3936,7 @@ func (x *ObserveRequest) String() string {
 func (*ObserveRequest) ProtoMessage() {}
 
 func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[46]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3772,7 +3949,7 @@ func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveRequest.ProtoReflect.Descriptor instead.
 func (*ObserveRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{46}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ObserveRequest) GetService() string {
@@ -3812,7 +3989,7 @@ type ObserveResponse struct {
 
 func (x *ObserveResponse) Reset() {
 	*x = ObserveResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3824,7 +4001,7 @@ func (x *ObserveResponse) String() string {
 func (*ObserveResponse) ProtoMessage() {}
 
 func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[47]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3837,7 +4014,7 @@ func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveResponse.ProtoReflect.Descriptor instead.
 func (*ObserveResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{47}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ObserveResponse) GetState() string {
@@ -3880,7 +4057,7 @@ type MapChange struct {
 
 func (x *MapChange) Reset() {
 	*x = MapChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3892,7 +4069,7 @@ func (x *MapChange) String() string {
 func (*MapChange) ProtoMessage() {}
 
 func (x *MapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[48]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3905,7 +4082,7 @@ func (x *MapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapChange.ProtoReflect.Descriptor instead.
 func (*MapChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{48}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *MapChange) GetMap() *ClusterMap {
@@ -3941,7 +4118,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4130,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[49]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4143,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{49}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Key) GetName() string {
@@ -4024,7 +4201,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[50]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4036,7 +4213,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[50]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4049,7 +4226,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{50}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -4086,7 +4263,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[51]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4098,7 +4275,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[51]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4111,7 +4288,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{51}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *KeyChange) GetKey() *Key {
@@ -4143,7 +4320,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[52]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4155,7 +4332,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[52]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4168,7 +4345,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{52}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{54}
 }
 
 type ListKeysResponse struct {
@@ -4180,7 +4357,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[53]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4192,7 +4369,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[53]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4205,7 +4382,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{53}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -4226,7 +4403,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[54]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4238,7 +4415,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rootfence_v1_cluster_proto_msgTypes[54]
+	mi := &file_rootfence_v1_cluster_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4251,7 +4428,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{54}
+	return file_rootfence_v1_cluster_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -4381,7 +4558,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x18.rootfence.v1.AuditEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xf3\t\n" +
+	"\x14GetNodeStatusRequest\"\x9e\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06caller\x18\x1e \x01(\tR\x06caller\x12*\n" +
@@ -4415,7 +4593,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x11unfenced_requests\x18x \x03(\v2..rootfence.v1.NodeStatus.UnfencedRequestsEntryR\x10unfencedRequests\x12(\n" +
 	"\x10open_files_limit\x18+ \x01(\x04R\x0eopenFilesLimit\x12B\n" +
 	"\ffingerprints\x18\xd2\x01 \x01(\v2\x1d.rootfence.v1.KeyFingerprintsR\ffingerprints\x12\x19\n" +
-	"\aarchive\x18\xc7\x05 \x01(\tR\aarchive\x1aC\n" +
+	"\aarchive\x18\xc7\x05 \x01(\tR\aarchive\x12)\n" +
+	"\x05loads\x18\x84\a \x03(\v2\x12.rootfence.v1.LoadR\x05loads\x1aC\n" +
 	"\x15UnfencedRequestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x11\n" +
@@ -4448,7 +4627,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x12\n" +
-	"\x10GetHealthRequest\"\xa9\x04\n" +
+	"\x10GetHealthRequest\"\xfe\x04\n" +
 	"\x06Health\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -4463,7 +4642,22 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\x05scrub\x18\xd2\x01 \x01(\v2\x19.rootfence.v1.ScrubHealthR\x05scrub\x12B\n" +
 	"\ffingerprints\x18\xd3\x01 \x01(\v2\x1d.rootfence.v1.KeyFingerprintsR\ffingerprints\x12\x19\n" +
 	"\arepairs\x18\xac\x02 \x03(\tR\arepairs\x12B\n" +
-	"\vsuspensions\x18\xf4\x03 \x03(\v2\x1f.rootfence.v1.ServiceSuspensionR\vsuspensions\"\\\n" +
+	"\vsuspensions\x18\xf4\x03 \x03(\v2\x1f.rootfence.v1.ServiceSuspensionR\vsuspensions\x12\x13\n" +
+	"\x04load\x18\x84\a \x01(\tR\x04load\x12\x13\n" +
+	"\x04slow\x18\x85\a \x03(\tR\x04slow\x12)\n" +
+	"\x05loads\x18\x86\a \x03(\v2\x12.rootfence.v1.LoadR\x05loads\"\xd3\x01\n" +
+	"\x04Load\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\fbusy_percent\x18\x02 \x01(\rR\vbusyPercent\x12\x18\n" +
+	"\abusiest\x18\x03 \x01(\tR\abusiest\x12\x1f\n" +
+	"\vwait_micros\x18\x04 \x01(\rR\n" +
+	"waitMicros\x12\x1f\n" +
+	"\vsync_micros\x18\x05 \x01(\rR\n" +
+	"syncMicros\x128\n" +
+	"\tupstreams\x18\x06 \x03(\v2\x1a.rootfence.v1.UpstreamTimeR\tupstreams\"@\n" +
+	"\fUpstreamTime\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
+	"\x06micros\x18\x02 \x01(\rR\x06micros\"\\\n" +
 	"\vScrubHealth\x12\x16\n" +
 	"\x06passes\x18\x01 \x01(\x04R\x06passes\x12\x19\n" +
 	"\bended_ms\x18\x02 \x01(\x03R\aendedMs\x12\x1a\n" +
@@ -4695,7 +4889,7 @@ func file_rootfence_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_rootfence_v1_cluster_proto_rawDescData
 }
 
-var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_rootfence_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*EndSecretsRequest)(nil),       // 0: rootfence.v1.EndSecretsRequest
 	(*EndSecretsResponse)(nil),      // 1: rootfence.v1.EndSecretsResponse
@@ -4720,70 +4914,72 @@ var file_rootfence_v1_cluster_proto_goTypes = []any{
 	(*LogPosition)(nil),             // 20: rootfence.v1.LogPosition
 	(*GetHealthRequest)(nil),        // 21: rootfence.v1.GetHealthRequest
 	(*Health)(nil),                  // 22: rootfence.v1.Health
-	(*ScrubHealth)(nil),             // 23: rootfence.v1.ScrubHealth
-	(*KeyFingerprints)(nil),         // 24: rootfence.v1.KeyFingerprints
-	(*KeyListFingerprints)(nil),     // 25: rootfence.v1.KeyListFingerprints
-	(*RegisterKeysRequest)(nil),     // 26: rootfence.v1.RegisterKeysRequest
-	(*RestorePointHealth)(nil),      // 27: rootfence.v1.RestorePointHealth
-	(*NodeHealth)(nil),              // 28: rootfence.v1.NodeHealth
-	(*ArchiveHealth)(nil),           // 29: rootfence.v1.ArchiveHealth
-	(*GroupHealth)(nil),             // 30: rootfence.v1.GroupHealth
-	(*CheckRestartRequest)(nil),     // 31: rootfence.v1.CheckRestartRequest
-	(*CheckRestartResponse)(nil),    // 32: rootfence.v1.CheckRestartResponse
-	(*VouchRequest)(nil),            // 33: rootfence.v1.VouchRequest
-	(*VouchResponse)(nil),           // 34: rootfence.v1.VouchResponse
-	(*AddNodeRequest)(nil),          // 35: rootfence.v1.AddNodeRequest
-	(*MoveReplicaRequest)(nil),      // 36: rootfence.v1.MoveReplicaRequest
-	(*ReplaceNodeRequest)(nil),      // 37: rootfence.v1.ReplaceNodeRequest
-	(*SetLeaderZonesRequest)(nil),   // 38: rootfence.v1.SetLeaderZonesRequest
-	(*SetAddressRequest)(nil),       // 39: rootfence.v1.SetAddressRequest
-	(*RetireSecretsRequest)(nil),    // 40: rootfence.v1.RetireSecretsRequest
-	(*RemoveNodeRequest)(nil),       // 41: rootfence.v1.RemoveNodeRequest
-	(*AddServiceRequest)(nil),       // 42: rootfence.v1.AddServiceRequest
-	(*RemoveServiceRequest)(nil),    // 43: rootfence.v1.RemoveServiceRequest
-	(*GrowServiceRequest)(nil),      // 44: rootfence.v1.GrowServiceRequest
-	(*DeclareRequest)(nil),          // 45: rootfence.v1.DeclareRequest
-	(*ObserveRequest)(nil),          // 46: rootfence.v1.ObserveRequest
-	(*ObserveResponse)(nil),         // 47: rootfence.v1.ObserveResponse
-	(*MapChange)(nil),               // 48: rootfence.v1.MapChange
-	(*Key)(nil),                     // 49: rootfence.v1.Key
-	(*CreateKeyRequest)(nil),        // 50: rootfence.v1.CreateKeyRequest
-	(*KeyChange)(nil),               // 51: rootfence.v1.KeyChange
-	(*ListKeysRequest)(nil),         // 52: rootfence.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),        // 53: rootfence.v1.ListKeysResponse
-	(*RevokeKeyRequest)(nil),        // 54: rootfence.v1.RevokeKeyRequest
-	nil,                             // 55: rootfence.v1.GetMapResponse.LeadersEntry
-	nil,                             // 56: rootfence.v1.NodeStatus.UnfencedRequestsEntry
-	nil,                             // 57: rootfence.v1.KeyFingerprints.ListsEntry
-	nil,                             // 58: rootfence.v1.KeyListFingerprints.KeysEntry
-	(*SuspendedServices)(nil),       // 59: rootfence.v1.SuspendedServices
-	(*commonv1.Declarations)(nil),   // 60: rootfence.v1.Declarations
-	(*ServiceSuspension)(nil),       // 61: rootfence.v1.ServiceSuspension
-	(*SetServiceRequest)(nil),       // 62: rootfence.v1.SetServiceRequest
-	(*SetWebhookRequest)(nil),       // 63: rootfence.v1.SetWebhookRequest
-	(*RemoveWebhookRequest)(nil),    // 64: rootfence.v1.RemoveWebhookRequest
-	(*ListWebhooksRequest)(nil),     // 65: rootfence.v1.ListWebhooksRequest
-	(*SetProviderRequest)(nil),      // 66: rootfence.v1.SetProviderRequest
-	(*RemoveProviderRequest)(nil),   // 67: rootfence.v1.RemoveProviderRequest
-	(*ListProvidersRequest)(nil),    // 68: rootfence.v1.ListProvidersRequest
-	(*SetTrustRequest)(nil),         // 69: rootfence.v1.SetTrustRequest
-	(*RemoveTrustRequest)(nil),      // 70: rootfence.v1.RemoveTrustRequest
-	(*ListTrustsRequest)(nil),       // 71: rootfence.v1.ListTrustsRequest
-	(*GetCallerRequest)(nil),        // 72: rootfence.v1.GetCallerRequest
-	(*ListSignInsRequest)(nil),      // 73: rootfence.v1.ListSignInsRequest
-	(*SetServiceResponse)(nil),      // 74: rootfence.v1.SetServiceResponse
-	(*WebhookChange)(nil),           // 75: rootfence.v1.WebhookChange
-	(*ListWebhooksResponse)(nil),    // 76: rootfence.v1.ListWebhooksResponse
-	(*ProviderChange)(nil),          // 77: rootfence.v1.ProviderChange
-	(*ListProvidersResponse)(nil),   // 78: rootfence.v1.ListProvidersResponse
-	(*TrustChange)(nil),             // 79: rootfence.v1.TrustChange
-	(*ListTrustsResponse)(nil),      // 80: rootfence.v1.ListTrustsResponse
-	(*Caller)(nil),                  // 81: rootfence.v1.Caller
-	(*ListSignInsResponse)(nil),     // 82: rootfence.v1.ListSignInsResponse
+	(*Load)(nil),                    // 23: rootfence.v1.Load
+	(*UpstreamTime)(nil),            // 24: rootfence.v1.UpstreamTime
+	(*ScrubHealth)(nil),             // 25: rootfence.v1.ScrubHealth
+	(*KeyFingerprints)(nil),         // 26: rootfence.v1.KeyFingerprints
+	(*KeyListFingerprints)(nil),     // 27: rootfence.v1.KeyListFingerprints
+	(*RegisterKeysRequest)(nil),     // 28: rootfence.v1.RegisterKeysRequest
+	(*RestorePointHealth)(nil),      // 29: rootfence.v1.RestorePointHealth
+	(*NodeHealth)(nil),              // 30: rootfence.v1.NodeHealth
+	(*ArchiveHealth)(nil),           // 31: rootfence.v1.ArchiveHealth
+	(*GroupHealth)(nil),             // 32: rootfence.v1.GroupHealth
+	(*CheckRestartRequest)(nil),     // 33: rootfence.v1.CheckRestartRequest
+	(*CheckRestartResponse)(nil),    // 34: rootfence.v1.CheckRestartResponse
+	(*VouchRequest)(nil),            // 35: rootfence.v1.VouchRequest
+	(*VouchResponse)(nil),           // 36: rootfence.v1.VouchResponse
+	(*AddNodeRequest)(nil),          // 37: rootfence.v1.AddNodeRequest
+	(*MoveReplicaRequest)(nil),      // 38: rootfence.v1.MoveReplicaRequest
+	(*ReplaceNodeRequest)(nil),      // 39: rootfence.v1.ReplaceNodeRequest
+	(*SetLeaderZonesRequest)(nil),   // 40: rootfence.v1.SetLeaderZonesRequest
+	(*SetAddressRequest)(nil),       // 41: rootfence.v1.SetAddressRequest
+	(*RetireSecretsRequest)(nil),    // 42: rootfence.v1.RetireSecretsRequest
+	(*RemoveNodeRequest)(nil),       // 43: rootfence.v1.RemoveNodeRequest
+	(*AddServiceRequest)(nil),       // 44: rootfence.v1.AddServiceRequest
+	(*RemoveServiceRequest)(nil),    // 45: rootfence.v1.RemoveServiceRequest
+	(*GrowServiceRequest)(nil),      // 46: rootfence.v1.GrowServiceRequest
+	(*DeclareRequest)(nil),          // 47: rootfence.v1.DeclareRequest
+	(*ObserveRequest)(nil),          // 48: rootfence.v1.ObserveRequest
+	(*ObserveResponse)(nil),         // 49: rootfence.v1.ObserveResponse
+	(*MapChange)(nil),               // 50: rootfence.v1.MapChange
+	(*Key)(nil),                     // 51: rootfence.v1.Key
+	(*CreateKeyRequest)(nil),        // 52: rootfence.v1.CreateKeyRequest
+	(*KeyChange)(nil),               // 53: rootfence.v1.KeyChange
+	(*ListKeysRequest)(nil),         // 54: rootfence.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),        // 55: rootfence.v1.ListKeysResponse
+	(*RevokeKeyRequest)(nil),        // 56: rootfence.v1.RevokeKeyRequest
+	nil,                             // 57: rootfence.v1.GetMapResponse.LeadersEntry
+	nil,                             // 58: rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	nil,                             // 59: rootfence.v1.KeyFingerprints.ListsEntry
+	nil,                             // 60: rootfence.v1.KeyListFingerprints.KeysEntry
+	(*SuspendedServices)(nil),       // 61: rootfence.v1.SuspendedServices
+	(*commonv1.Declarations)(nil),   // 62: rootfence.v1.Declarations
+	(*ServiceSuspension)(nil),       // 63: rootfence.v1.ServiceSuspension
+	(*SetServiceRequest)(nil),       // 64: rootfence.v1.SetServiceRequest
+	(*SetWebhookRequest)(nil),       // 65: rootfence.v1.SetWebhookRequest
+	(*RemoveWebhookRequest)(nil),    // 66: rootfence.v1.RemoveWebhookRequest
+	(*ListWebhooksRequest)(nil),     // 67: rootfence.v1.ListWebhooksRequest
+	(*SetProviderRequest)(nil),      // 68: rootfence.v1.SetProviderRequest
+	(*RemoveProviderRequest)(nil),   // 69: rootfence.v1.RemoveProviderRequest
+	(*ListProvidersRequest)(nil),    // 70: rootfence.v1.ListProvidersRequest
+	(*SetTrustRequest)(nil),         // 71: rootfence.v1.SetTrustRequest
+	(*RemoveTrustRequest)(nil),      // 72: rootfence.v1.RemoveTrustRequest
+	(*ListTrustsRequest)(nil),       // 73: rootfence.v1.ListTrustsRequest
+	(*GetCallerRequest)(nil),        // 74: rootfence.v1.GetCallerRequest
+	(*ListSignInsRequest)(nil),      // 75: rootfence.v1.ListSignInsRequest
+	(*SetServiceResponse)(nil),      // 76: rootfence.v1.SetServiceResponse
+	(*WebhookChange)(nil),           // 77: rootfence.v1.WebhookChange
+	(*ListWebhooksResponse)(nil),    // 78: rootfence.v1.ListWebhooksResponse
+	(*ProviderChange)(nil),          // 79: rootfence.v1.ProviderChange
+	(*ListProvidersResponse)(nil),   // 80: rootfence.v1.ListProvidersResponse
+	(*TrustChange)(nil),             // 81: rootfence.v1.TrustChange
+	(*ListTrustsResponse)(nil),      // 82: rootfence.v1.ListTrustsResponse
+	(*Caller)(nil),                  // 83: rootfence.v1.Caller
+	(*ListSignInsResponse)(nil),     // 84: rootfence.v1.ListSignInsResponse
 }
 var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: rootfence.v1.GetMapResponse.map:type_name -> rootfence.v1.ClusterMap
-	55, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
+	57, // 1: rootfence.v1.GetMapResponse.leaders:type_name -> rootfence.v1.GetMapResponse.LeadersEntry
 	12, // 2: rootfence.v1.GetMapResponse.added_partitions:type_name -> rootfence.v1.Group
 	10, // 3: rootfence.v1.ClusterMap.nodes:type_name -> rootfence.v1.Node
 	11, // 4: rootfence.v1.ClusterMap.services:type_name -> rootfence.v1.Service
@@ -4791,117 +4987,120 @@ var file_rootfence_v1_cluster_proto_depIdxs = []int32{
 	9,  // 6: rootfence.v1.ClusterMap.retired:type_name -> rootfence.v1.RetiredSecrets
 	7,  // 7: rootfence.v1.ClusterMap.restored:type_name -> rootfence.v1.Restored
 	5,  // 8: rootfence.v1.ClusterMap.repair:type_name -> rootfence.v1.RepairSettings
-	59, // 9: rootfence.v1.ClusterMap.suspended:type_name -> rootfence.v1.SuspendedServices
+	61, // 9: rootfence.v1.ClusterMap.suspended:type_name -> rootfence.v1.SuspendedServices
 	5,  // 10: rootfence.v1.SetRepairRequest.repair:type_name -> rootfence.v1.RepairSettings
 	8,  // 11: rootfence.v1.Restored.gaps:type_name -> rootfence.v1.Gap
-	60, // 12: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
+	62, // 12: rootfence.v1.Service.declarations:type_name -> rootfence.v1.Declarations
 	13, // 13: rootfence.v1.Group.standbys:type_name -> rootfence.v1.Standby
 	14, // 14: rootfence.v1.ListAuditEventsResponse.events:type_name -> rootfence.v1.AuditEvent
 	19, // 15: rootfence.v1.NodeStatus.replicas:type_name -> rootfence.v1.ReplicaStatus
-	56, // 16: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
-	24, // 17: rootfence.v1.NodeStatus.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	20, // 18: rootfence.v1.ReplicaStatus.last:type_name -> rootfence.v1.LogPosition
-	20, // 19: rootfence.v1.ReplicaStatus.lost:type_name -> rootfence.v1.LogPosition
-	28, // 20: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
-	30, // 21: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
-	27, // 22: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
-	23, // 23: rootfence.v1.Health.scrub:type_name -> rootfence.v1.ScrubHealth
-	24, // 24: rootfence.v1.Health.fingerprints:type_name -> rootfence.v1.KeyFingerprints
-	61, // 25: rootfence.v1.Health.suspensions:type_name -> rootfence.v1.ServiceSuspension
-	57, // 26: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
-	58, // 27: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
-	24, // 28: rootfence.v1.RegisterKeysRequest.before:type_name -> rootfence.v1.KeyFingerprints
-	24, // 29: rootfence.v1.RegisterKeysRequest.after:type_name -> rootfence.v1.KeyFingerprints
-	10, // 30: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
-	18, // 31: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
-	19, // 32: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
-	29, // 33: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
-	10, // 34: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
-	10, // 35: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
-	9,  // 36: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
-	11, // 37: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
-	60, // 38: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
-	4,  // 39: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
-	49, // 40: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
-	49, // 41: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
-	25, // 42: rootfence.v1.KeyFingerprints.ListsEntry.value:type_name -> rootfence.v1.KeyListFingerprints
-	2,  // 43: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
-	17, // 44: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
-	21, // 45: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
-	31, // 46: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
-	52, // 47: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
-	15, // 48: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
-	33, // 49: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
-	35, // 50: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
-	36, // 51: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
-	37, // 52: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
-	41, // 53: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
-	39, // 54: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
-	6,  // 55: rootfence.v1.Cluster.SetRepair:input_type -> rootfence.v1.SetRepairRequest
-	38, // 56: rootfence.v1.Cluster.SetLeaderZones:input_type -> rootfence.v1.SetLeaderZonesRequest
-	40, // 57: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
-	26, // 58: rootfence.v1.Cluster.RegisterKeys:input_type -> rootfence.v1.RegisterKeysRequest
-	42, // 59: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
-	44, // 60: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
-	43, // 61: rootfence.v1.Cluster.RemoveService:input_type -> rootfence.v1.RemoveServiceRequest
-	45, // 62: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
-	62, // 63: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
-	50, // 64: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
-	54, // 65: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
-	63, // 66: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
-	64, // 67: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
-	65, // 68: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
-	66, // 69: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
-	67, // 70: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
-	68, // 71: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
-	46, // 72: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
-	0,  // 73: rootfence.v1.Cluster.EndSecrets:input_type -> rootfence.v1.EndSecretsRequest
-	69, // 74: rootfence.v1.Cluster.SetTrust:input_type -> rootfence.v1.SetTrustRequest
-	70, // 75: rootfence.v1.Cluster.RemoveTrust:input_type -> rootfence.v1.RemoveTrustRequest
-	71, // 76: rootfence.v1.Cluster.ListTrusts:input_type -> rootfence.v1.ListTrustsRequest
-	72, // 77: rootfence.v1.Cluster.GetCaller:input_type -> rootfence.v1.GetCallerRequest
-	73, // 78: rootfence.v1.Cluster.ListSignIns:input_type -> rootfence.v1.ListSignInsRequest
-	3,  // 79: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
-	18, // 80: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
-	22, // 81: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
-	32, // 82: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
-	53, // 83: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
-	16, // 84: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
-	34, // 85: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
-	48, // 86: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
-	48, // 87: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
-	48, // 88: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
-	48, // 89: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
-	48, // 90: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
-	48, // 91: rootfence.v1.Cluster.SetRepair:output_type -> rootfence.v1.MapChange
-	48, // 92: rootfence.v1.Cluster.SetLeaderZones:output_type -> rootfence.v1.MapChange
-	48, // 93: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
-	48, // 94: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
-	48, // 95: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
-	48, // 96: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
-	48, // 97: rootfence.v1.Cluster.RemoveService:output_type -> rootfence.v1.MapChange
-	48, // 98: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
-	74, // 99: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
-	51, // 100: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
-	51, // 101: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
-	75, // 102: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
-	75, // 103: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
-	76, // 104: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
-	77, // 105: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
-	77, // 106: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
-	78, // 107: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
-	47, // 108: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
-	1,  // 109: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
-	79, // 110: rootfence.v1.Cluster.SetTrust:output_type -> rootfence.v1.TrustChange
-	79, // 111: rootfence.v1.Cluster.RemoveTrust:output_type -> rootfence.v1.TrustChange
-	80, // 112: rootfence.v1.Cluster.ListTrusts:output_type -> rootfence.v1.ListTrustsResponse
-	81, // 113: rootfence.v1.Cluster.GetCaller:output_type -> rootfence.v1.Caller
-	82, // 114: rootfence.v1.Cluster.ListSignIns:output_type -> rootfence.v1.ListSignInsResponse
-	79, // [79:115] is the sub-list for method output_type
-	43, // [43:79] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	58, // 16: rootfence.v1.NodeStatus.unfenced_requests:type_name -> rootfence.v1.NodeStatus.UnfencedRequestsEntry
+	26, // 17: rootfence.v1.NodeStatus.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	23, // 18: rootfence.v1.NodeStatus.loads:type_name -> rootfence.v1.Load
+	20, // 19: rootfence.v1.ReplicaStatus.last:type_name -> rootfence.v1.LogPosition
+	20, // 20: rootfence.v1.ReplicaStatus.lost:type_name -> rootfence.v1.LogPosition
+	30, // 21: rootfence.v1.Health.nodes:type_name -> rootfence.v1.NodeHealth
+	32, // 22: rootfence.v1.Health.groups:type_name -> rootfence.v1.GroupHealth
+	29, // 23: rootfence.v1.Health.restore_point:type_name -> rootfence.v1.RestorePointHealth
+	25, // 24: rootfence.v1.Health.scrub:type_name -> rootfence.v1.ScrubHealth
+	26, // 25: rootfence.v1.Health.fingerprints:type_name -> rootfence.v1.KeyFingerprints
+	63, // 26: rootfence.v1.Health.suspensions:type_name -> rootfence.v1.ServiceSuspension
+	23, // 27: rootfence.v1.Health.loads:type_name -> rootfence.v1.Load
+	24, // 28: rootfence.v1.Load.upstreams:type_name -> rootfence.v1.UpstreamTime
+	59, // 29: rootfence.v1.KeyFingerprints.lists:type_name -> rootfence.v1.KeyFingerprints.ListsEntry
+	60, // 30: rootfence.v1.KeyListFingerprints.keys:type_name -> rootfence.v1.KeyListFingerprints.KeysEntry
+	26, // 31: rootfence.v1.RegisterKeysRequest.before:type_name -> rootfence.v1.KeyFingerprints
+	26, // 32: rootfence.v1.RegisterKeysRequest.after:type_name -> rootfence.v1.KeyFingerprints
+	10, // 33: rootfence.v1.NodeHealth.node:type_name -> rootfence.v1.Node
+	18, // 34: rootfence.v1.NodeHealth.status:type_name -> rootfence.v1.NodeStatus
+	19, // 35: rootfence.v1.GroupHealth.replicas:type_name -> rootfence.v1.ReplicaStatus
+	31, // 36: rootfence.v1.GroupHealth.archive:type_name -> rootfence.v1.ArchiveHealth
+	10, // 37: rootfence.v1.AddNodeRequest.node:type_name -> rootfence.v1.Node
+	10, // 38: rootfence.v1.SetAddressRequest.node:type_name -> rootfence.v1.Node
+	9,  // 39: rootfence.v1.RetireSecretsRequest.retire:type_name -> rootfence.v1.RetiredSecrets
+	11, // 40: rootfence.v1.AddServiceRequest.service:type_name -> rootfence.v1.Service
+	62, // 41: rootfence.v1.DeclareRequest.declarations:type_name -> rootfence.v1.Declarations
+	4,  // 42: rootfence.v1.MapChange.map:type_name -> rootfence.v1.ClusterMap
+	51, // 43: rootfence.v1.KeyChange.key:type_name -> rootfence.v1.Key
+	51, // 44: rootfence.v1.ListKeysResponse.keys:type_name -> rootfence.v1.Key
+	27, // 45: rootfence.v1.KeyFingerprints.ListsEntry.value:type_name -> rootfence.v1.KeyListFingerprints
+	2,  // 46: rootfence.v1.Cluster.GetMap:input_type -> rootfence.v1.GetMapRequest
+	17, // 47: rootfence.v1.Cluster.GetNodeStatus:input_type -> rootfence.v1.GetNodeStatusRequest
+	21, // 48: rootfence.v1.Cluster.GetHealth:input_type -> rootfence.v1.GetHealthRequest
+	33, // 49: rootfence.v1.Cluster.CheckRestart:input_type -> rootfence.v1.CheckRestartRequest
+	54, // 50: rootfence.v1.Cluster.ListKeys:input_type -> rootfence.v1.ListKeysRequest
+	15, // 51: rootfence.v1.Cluster.ListAuditEvents:input_type -> rootfence.v1.ListAuditEventsRequest
+	35, // 52: rootfence.v1.Cluster.Vouch:input_type -> rootfence.v1.VouchRequest
+	37, // 53: rootfence.v1.Cluster.AddNode:input_type -> rootfence.v1.AddNodeRequest
+	38, // 54: rootfence.v1.Cluster.MoveReplica:input_type -> rootfence.v1.MoveReplicaRequest
+	39, // 55: rootfence.v1.Cluster.ReplaceNode:input_type -> rootfence.v1.ReplaceNodeRequest
+	43, // 56: rootfence.v1.Cluster.RemoveNode:input_type -> rootfence.v1.RemoveNodeRequest
+	41, // 57: rootfence.v1.Cluster.SetAddress:input_type -> rootfence.v1.SetAddressRequest
+	6,  // 58: rootfence.v1.Cluster.SetRepair:input_type -> rootfence.v1.SetRepairRequest
+	40, // 59: rootfence.v1.Cluster.SetLeaderZones:input_type -> rootfence.v1.SetLeaderZonesRequest
+	42, // 60: rootfence.v1.Cluster.RetireSecrets:input_type -> rootfence.v1.RetireSecretsRequest
+	28, // 61: rootfence.v1.Cluster.RegisterKeys:input_type -> rootfence.v1.RegisterKeysRequest
+	44, // 62: rootfence.v1.Cluster.AddService:input_type -> rootfence.v1.AddServiceRequest
+	46, // 63: rootfence.v1.Cluster.GrowService:input_type -> rootfence.v1.GrowServiceRequest
+	45, // 64: rootfence.v1.Cluster.RemoveService:input_type -> rootfence.v1.RemoveServiceRequest
+	47, // 65: rootfence.v1.Cluster.Declare:input_type -> rootfence.v1.DeclareRequest
+	64, // 66: rootfence.v1.Cluster.SetService:input_type -> rootfence.v1.SetServiceRequest
+	52, // 67: rootfence.v1.Cluster.CreateKey:input_type -> rootfence.v1.CreateKeyRequest
+	56, // 68: rootfence.v1.Cluster.RevokeKey:input_type -> rootfence.v1.RevokeKeyRequest
+	65, // 69: rootfence.v1.Cluster.SetWebhook:input_type -> rootfence.v1.SetWebhookRequest
+	66, // 70: rootfence.v1.Cluster.RemoveWebhook:input_type -> rootfence.v1.RemoveWebhookRequest
+	67, // 71: rootfence.v1.Cluster.ListWebhooks:input_type -> rootfence.v1.ListWebhooksRequest
+	68, // 72: rootfence.v1.Cluster.SetProvider:input_type -> rootfence.v1.SetProviderRequest
+	69, // 73: rootfence.v1.Cluster.RemoveProvider:input_type -> rootfence.v1.RemoveProviderRequest
+	70, // 74: rootfence.v1.Cluster.ListProviders:input_type -> rootfence.v1.ListProvidersRequest
+	48, // 75: rootfence.v1.Cluster.Observe:input_type -> rootfence.v1.ObserveRequest
+	0,  // 76: rootfence.v1.Cluster.EndSecrets:input_type -> rootfence.v1.EndSecretsRequest
+	71, // 77: rootfence.v1.Cluster.SetTrust:input_type -> rootfence.v1.SetTrustRequest
+	72, // 78: rootfence.v1.Cluster.RemoveTrust:input_type -> rootfence.v1.RemoveTrustRequest
+	73, // 79: rootfence.v1.Cluster.ListTrusts:input_type -> rootfence.v1.ListTrustsRequest
+	74, // 80: rootfence.v1.Cluster.GetCaller:input_type -> rootfence.v1.GetCallerRequest
+	75, // 81: rootfence.v1.Cluster.ListSignIns:input_type -> rootfence.v1.ListSignInsRequest
+	3,  // 82: rootfence.v1.Cluster.GetMap:output_type -> rootfence.v1.GetMapResponse
+	18, // 83: rootfence.v1.Cluster.GetNodeStatus:output_type -> rootfence.v1.NodeStatus
+	22, // 84: rootfence.v1.Cluster.GetHealth:output_type -> rootfence.v1.Health
+	34, // 85: rootfence.v1.Cluster.CheckRestart:output_type -> rootfence.v1.CheckRestartResponse
+	55, // 86: rootfence.v1.Cluster.ListKeys:output_type -> rootfence.v1.ListKeysResponse
+	16, // 87: rootfence.v1.Cluster.ListAuditEvents:output_type -> rootfence.v1.ListAuditEventsResponse
+	36, // 88: rootfence.v1.Cluster.Vouch:output_type -> rootfence.v1.VouchResponse
+	50, // 89: rootfence.v1.Cluster.AddNode:output_type -> rootfence.v1.MapChange
+	50, // 90: rootfence.v1.Cluster.MoveReplica:output_type -> rootfence.v1.MapChange
+	50, // 91: rootfence.v1.Cluster.ReplaceNode:output_type -> rootfence.v1.MapChange
+	50, // 92: rootfence.v1.Cluster.RemoveNode:output_type -> rootfence.v1.MapChange
+	50, // 93: rootfence.v1.Cluster.SetAddress:output_type -> rootfence.v1.MapChange
+	50, // 94: rootfence.v1.Cluster.SetRepair:output_type -> rootfence.v1.MapChange
+	50, // 95: rootfence.v1.Cluster.SetLeaderZones:output_type -> rootfence.v1.MapChange
+	50, // 96: rootfence.v1.Cluster.RetireSecrets:output_type -> rootfence.v1.MapChange
+	50, // 97: rootfence.v1.Cluster.RegisterKeys:output_type -> rootfence.v1.MapChange
+	50, // 98: rootfence.v1.Cluster.AddService:output_type -> rootfence.v1.MapChange
+	50, // 99: rootfence.v1.Cluster.GrowService:output_type -> rootfence.v1.MapChange
+	50, // 100: rootfence.v1.Cluster.RemoveService:output_type -> rootfence.v1.MapChange
+	50, // 101: rootfence.v1.Cluster.Declare:output_type -> rootfence.v1.MapChange
+	76, // 102: rootfence.v1.Cluster.SetService:output_type -> rootfence.v1.SetServiceResponse
+	53, // 103: rootfence.v1.Cluster.CreateKey:output_type -> rootfence.v1.KeyChange
+	53, // 104: rootfence.v1.Cluster.RevokeKey:output_type -> rootfence.v1.KeyChange
+	77, // 105: rootfence.v1.Cluster.SetWebhook:output_type -> rootfence.v1.WebhookChange
+	77, // 106: rootfence.v1.Cluster.RemoveWebhook:output_type -> rootfence.v1.WebhookChange
+	78, // 107: rootfence.v1.Cluster.ListWebhooks:output_type -> rootfence.v1.ListWebhooksResponse
+	79, // 108: rootfence.v1.Cluster.SetProvider:output_type -> rootfence.v1.ProviderChange
+	79, // 109: rootfence.v1.Cluster.RemoveProvider:output_type -> rootfence.v1.ProviderChange
+	80, // 110: rootfence.v1.Cluster.ListProviders:output_type -> rootfence.v1.ListProvidersResponse
+	49, // 111: rootfence.v1.Cluster.Observe:output_type -> rootfence.v1.ObserveResponse
+	1,  // 112: rootfence.v1.Cluster.EndSecrets:output_type -> rootfence.v1.EndSecretsResponse
+	81, // 113: rootfence.v1.Cluster.SetTrust:output_type -> rootfence.v1.TrustChange
+	81, // 114: rootfence.v1.Cluster.RemoveTrust:output_type -> rootfence.v1.TrustChange
+	82, // 115: rootfence.v1.Cluster.ListTrusts:output_type -> rootfence.v1.ListTrustsResponse
+	83, // 116: rootfence.v1.Cluster.GetCaller:output_type -> rootfence.v1.Caller
+	84, // 117: rootfence.v1.Cluster.ListSignIns:output_type -> rootfence.v1.ListSignInsResponse
+	82, // [82:118] is the sub-list for method output_type
+	46, // [46:82] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_v1_cluster_proto_init() }
@@ -4916,14 +5115,14 @@ func file_rootfence_v1_cluster_proto_init() {
 	file_rootfence_v1_sink_proto_init()
 	file_rootfence_v1_webhooks_proto_init()
 	file_rootfence_v1_cluster_proto_msgTypes[18].OneofWrappers = []any{}
-	file_rootfence_v1_cluster_proto_msgTypes[46].OneofWrappers = []any{}
+	file_rootfence_v1_cluster_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rootfence_v1_cluster_proto_rawDesc), len(file_rootfence_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   59,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

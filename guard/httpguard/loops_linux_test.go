@@ -164,7 +164,7 @@ func (v *variety) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // gist leaves out what differs between two effects.
 func gist(a reply) string {
 	header := a.header.Clone()
-	for _, name := range []string{"Date", "Rootfence-Receipt", "Rootfence-Attempt"} {
+	for _, name := range []string{"Date", "Rootfence-Receipt", "Rootfence-Attempt", "Server-Timing"} {
 		if header[name] != nil {
 			header[name] = []string{"some"}
 		}

@@ -22,6 +22,7 @@ func newStatusCommand() *cobra.Command {
 		Long: `Show each node and group, and what needs attention. It works while the authority is down.
 
 It exits 0 if the cluster is healthy, 3 if it lists problems, and 1 if it could not ask.
+It also says how busy the cluster is, and names what makes calls slow, which changes no exit status.
 It shows the edges too, but only "rootfence edge status" fails for one that is down.`,
 		Example: `  rootfence status --cluster dev/cluster.json
   rootfence status --json | jq -r '.problems[]'`,
@@ -96,13 +97,23 @@ func writeHealth(w io.Writer, health *apiv1.Health, edges []edgeHealth) error {
 	for _, line := range health.Repairs {
 		say(w, "Repair: %s.", line)
 	}
-	say(w, "The cluster version is %d.", health.ClusterVersion)
-	if len(health.Problems) == 0 {
-		say(w, "Cluster %s is healthy.", health.ClusterId)
-		return nil
+	if health.Load != "" {
+		say(w, "Load: %s.", health.Load)
 	}
-	say(w, "Cluster %s needs attention:", health.ClusterId)
-	writeList(w, health.Problems)
+	say(w, "The cluster version is %d.", health.ClusterVersion)
+	switch {
+	case len(health.Problems) > 0:
+		for _, line := range health.Slow {
+			say(w, "Slow: %s.", line)
+		}
+		say(w, "Cluster %s needs attention:", health.ClusterId)
+		writeList(w, health.Problems)
+	case len(health.Slow) > 0:
+		say(w, "Cluster %s is healthy, but slow:", health.ClusterId)
+		writeList(w, health.Slow)
+	default:
+		say(w, "Cluster %s is healthy.", health.ClusterId)
+	}
 	return nil
 }
 

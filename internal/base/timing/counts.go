@@ -52,3 +52,13 @@ func (c Counts) Quantile(share float64) time.Duration {
 	}
 	return from
 }
+
+// Typical returns the mean, but no less or more than the median's bucket takes. So it is exact for like times, and
+// a few stalls hardly move it.
+func (c Counts) Typical() time.Duration {
+	bucket, least := bucketOf(c.Quantile(.5)), time.Duration(0)
+	if bucket > 0 {
+		least = Bound(bucket - 1)
+	}
+	return min(max(c.Mean(), least), Bound(bucket))
+}

@@ -100,7 +100,7 @@ type Stopwatch struct {
 }
 
 // Start returns a running stopwatch.
-func Start(weight int) Stopwatch { return Stopwatch{time.Since(processStart), weight} }
+func Start(weight int) Stopwatch { return Stopwatch{Now(), weight} }
 
 // IsOn reports that the stopwatch was started.
 func (s *Stopwatch) IsOn() bool { return s.weight > 0 }
@@ -110,7 +110,7 @@ func (s *Stopwatch) Lap(into *Histogram) time.Duration {
 	if !s.IsOn() {
 		return 0
 	}
-	took := time.Since(processStart) - s.last
+	took := Now() - s.last
 	s.last += took
 	into.Observe(took, s.weight)
 	return took

@@ -213,6 +213,13 @@ func TestGeneratorsShareARunningCluster(t *testing.T) {
 	}
 	merged, err := drill.Merge(parts)
 	requireClean(t, merged, err, map[string]int64{"certificates": 6, "live_offered": 500})
+	var summary strings.Builder
+	_ = merged.WriteSummary(&summary) // It only writes to memory.
+	for _, step := range []string{"the evidence commits", "nodes, by their p99", "go_client", "sink_commit", "sync"} {
+		if !strings.Contains(summary.String(), step) {
+			t.Errorf("the merged summary lacks %q:\n%s", step, &summary)
+		}
+	}
 	if _, err := drill.Merge([]*drill.Report{parts[0], parts[0]}); err == nil {
 		t.Error("a report was merged with itself")
 	}

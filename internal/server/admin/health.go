@@ -16,6 +16,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/core/repair"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/server/load"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -64,6 +65,7 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 	}
 	health.Problems = slices.Concat(health.Problems, reportedProblems(health.Nodes), secretsProblems(m, health.Nodes),
 		foreignKeysProblems(health), archiveProblems(health.Nodes))
+	load.Describe(health, takeLoads(health.Nodes))
 	ofControl := gauges[slices.Index(m.Groups, m.Group(topology.Control))]
 	for i, g := range c.groups {
 		if g.Kind != topology.KindControl {
@@ -77,6 +79,15 @@ func (s *Server) GetHealth(ctx context.Context, _ *apiv1.GetHealthRequest) (*api
 		health.Problems = slices.Concat(health.Problems, c.groupProblems(g), gaugeProblems(g))
 	}
 	return health, nil
+}
+
+func takeLoads(nodes []*apiv1.NodeHealth) (all []*apiv1.Load) {
+	for _, n := range nodes {
+		if n.Status != nil {
+			all, n.Status.Loads = append(all, n.Status.Loads...), nil
+		}
+	}
+	return all
 }
 
 // noteOlderKey goes by the newest restore point. A group's sweep ends in its log, seconds before a point has it.

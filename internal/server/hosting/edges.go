@@ -16,6 +16,7 @@ import (
 	"github.com/rootfence/rootfence/internal/core/access"
 	"github.com/rootfence/rootfence/internal/core/control"
 	"github.com/rootfence/rootfence/internal/replica"
+	"github.com/rootfence/rootfence/internal/server/load"
 	"github.com/rootfence/rootfence/internal/wire/pb"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/internal/wire/topology"
@@ -45,6 +46,8 @@ type Edges struct {
 	TellNodes func(ctx context.Context, service string, note []byte) (answers [][]byte, all bool)
 	// TellWitnesses is that part of Cluster for a node.
 	TellWitnesses func(ctx context.Context, service string, note []byte) (answers [][]byte, err error)
+	// Loads has what the edges say of their load.
+	Loads load.Edges
 
 	attendees attendees
 }
@@ -130,6 +133,7 @@ func (e *Edges) Attend(ctx context.Context, poll *pb.Attendance) (*pb.Briefing, 
 	if err != nil {
 		return nil, err
 	}
+	e.Loads.Hear(poll.Edge.GetName(), poll.Load)
 	changes := e.Services.changes.Load()
 	briefing := &pb.Briefing{Offers: e.Services.offers(serves)}
 	encoded, err := proto.Marshal(briefing)

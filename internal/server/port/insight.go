@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/rootfence/rootfence/internal/server/load"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
 )
@@ -22,7 +23,7 @@ const maxScrapes = 8
 func NewMetrics(own ...prometheus.Collector) *prometheus.Registry {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	metrics.MustRegister(unchecked(collectTimings), unchecked(new(cores).collect))
+	metrics.MustRegister(unchecked(collectTimings), unchecked(new(load.Cores).Collect))
 	metrics.MustRegister(own...)
 	return metrics
 }

@@ -7,6 +7,7 @@
 package pb
 
 import (
+	apiv1 "github.com/rootfence/rootfence/api/apiv1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -27,8 +28,10 @@ type Attendance struct {
 	// The services that the edge does not serve, whatever its key allows.
 	Except []string `protobuf:"bytes,2,rep,name=except,proto3" json:"except,omitempty"`
 	// From the last briefing.
-	OffersDigest  []byte   `protobuf:"bytes,3,opt,name=offers_digest,json=offersDigest,proto3" json:"offers_digest,omitempty"`
-	Answers       []*Probe `protobuf:"bytes,4,rep,name=answers,proto3" json:"answers,omitempty"`
+	OffersDigest []byte   `protobuf:"bytes,3,opt,name=offers_digest,json=offersDigest,proto3" json:"offers_digest,omitempty"`
+	Answers      []*Probe `protobuf:"bytes,4,rep,name=answers,proto3" json:"answers,omitempty"`
+	// For the cluster's status. Release 0.7.0 sends none, and ignores it.
+	Load          *apiv1.Load `protobuf:"bytes,900,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -87,6 +90,13 @@ func (x *Attendance) GetOffersDigest() []byte {
 func (x *Attendance) GetAnswers() []*Probe {
 	if x != nil {
 		return x.Answers
+	}
+	return nil
+}
+
+func (x *Attendance) GetLoad() *apiv1.Load {
+	if x != nil {
+		return x.Load
 	}
 	return nil
 }
@@ -262,13 +272,14 @@ var File_rootfence_internal_v1_proxies_proto protoreflect.FileDescriptor
 
 const file_rootfence_internal_v1_proxies_proto_rawDesc = "" +
 	"\n" +
-	"#rootfence/internal/v1/proxies.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/control.proto\"\xb8\x01\n" +
+	"#rootfence/internal/v1/proxies.proto\x12\x15rootfence.internal.v1\x1a#rootfence/internal/v1/control.proto\x1a\x1arootfence/v1/cluster.proto\"\xe1\x01\n" +
 	"\n" +
 	"Attendance\x125\n" +
 	"\x04edge\x18\x01 \x01(\v2!.rootfence.internal.v1.EdgeHolderR\x04edge\x12\x16\n" +
 	"\x06except\x18\x02 \x03(\tR\x06except\x12#\n" +
 	"\roffers_digest\x18\x03 \x01(\fR\foffersDigest\x126\n" +
-	"\aanswers\x18\x04 \x03(\v2\x1c.rootfence.internal.v1.ProbeR\aanswers\"\xab\x01\n" +
+	"\aanswers\x18\x04 \x03(\v2\x1c.rootfence.internal.v1.ProbeR\aanswers\x12'\n" +
+	"\x04load\x18\x84\a \x01(\v2\x12.rootfence.v1.LoadR\x04load\"\xab\x01\n" +
 	"\bBriefing\x12>\n" +
 	"\x06offers\x18\x01 \x03(\v2&.rootfence.internal.v1.ServiceSettingsR\x06offers\x12#\n" +
 	"\roffers_digest\x18\x02 \x01(\fR\foffersDigest\x12:\n" +
@@ -304,29 +315,31 @@ var file_rootfence_internal_v1_proxies_proto_goTypes = []any{
 	(*NoteAnswers)(nil),     // 3: rootfence.internal.v1.NoteAnswers
 	(*EdgeHolder)(nil),      // 4: rootfence.internal.v1.EdgeHolder
 	(*Probe)(nil),           // 5: rootfence.internal.v1.Probe
-	(*ServiceSettings)(nil), // 6: rootfence.internal.v1.ServiceSettings
-	(*ServiceNote)(nil),     // 7: rootfence.internal.v1.ServiceNote
-	(*WatchControl)(nil),    // 8: rootfence.internal.v1.WatchControl
-	(*ControlState)(nil),    // 9: rootfence.internal.v1.ControlState
+	(*apiv1.Load)(nil),      // 6: rootfence.v1.Load
+	(*ServiceSettings)(nil), // 7: rootfence.internal.v1.ServiceSettings
+	(*ServiceNote)(nil),     // 8: rootfence.internal.v1.ServiceNote
+	(*WatchControl)(nil),    // 9: rootfence.internal.v1.WatchControl
+	(*ControlState)(nil),    // 10: rootfence.internal.v1.ControlState
 }
 var file_rootfence_internal_v1_proxies_proto_depIdxs = []int32{
-	4, // 0: rootfence.internal.v1.Attendance.edge:type_name -> rootfence.internal.v1.EdgeHolder
-	5, // 1: rootfence.internal.v1.Attendance.answers:type_name -> rootfence.internal.v1.Probe
-	6, // 2: rootfence.internal.v1.Briefing.offers:type_name -> rootfence.internal.v1.ServiceSettings
-	5, // 3: rootfence.internal.v1.Briefing.questions:type_name -> rootfence.internal.v1.Probe
-	4, // 4: rootfence.internal.v1.EdgeNote.edge:type_name -> rootfence.internal.v1.EdgeHolder
-	7, // 5: rootfence.internal.v1.EdgeNote.note:type_name -> rootfence.internal.v1.ServiceNote
-	8, // 6: rootfence.internal.v1.Proxies.Watch:input_type -> rootfence.internal.v1.WatchControl
-	0, // 7: rootfence.internal.v1.Proxies.Attend:input_type -> rootfence.internal.v1.Attendance
-	2, // 8: rootfence.internal.v1.Proxies.Tell:input_type -> rootfence.internal.v1.EdgeNote
-	9, // 9: rootfence.internal.v1.Proxies.Watch:output_type -> rootfence.internal.v1.ControlState
-	1, // 10: rootfence.internal.v1.Proxies.Attend:output_type -> rootfence.internal.v1.Briefing
-	3, // 11: rootfence.internal.v1.Proxies.Tell:output_type -> rootfence.internal.v1.NoteAnswers
-	9, // [9:12] is the sub-list for method output_type
-	6, // [6:9] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4,  // 0: rootfence.internal.v1.Attendance.edge:type_name -> rootfence.internal.v1.EdgeHolder
+	5,  // 1: rootfence.internal.v1.Attendance.answers:type_name -> rootfence.internal.v1.Probe
+	6,  // 2: rootfence.internal.v1.Attendance.load:type_name -> rootfence.v1.Load
+	7,  // 3: rootfence.internal.v1.Briefing.offers:type_name -> rootfence.internal.v1.ServiceSettings
+	5,  // 4: rootfence.internal.v1.Briefing.questions:type_name -> rootfence.internal.v1.Probe
+	4,  // 5: rootfence.internal.v1.EdgeNote.edge:type_name -> rootfence.internal.v1.EdgeHolder
+	8,  // 6: rootfence.internal.v1.EdgeNote.note:type_name -> rootfence.internal.v1.ServiceNote
+	9,  // 7: rootfence.internal.v1.Proxies.Watch:input_type -> rootfence.internal.v1.WatchControl
+	0,  // 8: rootfence.internal.v1.Proxies.Attend:input_type -> rootfence.internal.v1.Attendance
+	2,  // 9: rootfence.internal.v1.Proxies.Tell:input_type -> rootfence.internal.v1.EdgeNote
+	10, // 10: rootfence.internal.v1.Proxies.Watch:output_type -> rootfence.internal.v1.ControlState
+	1,  // 11: rootfence.internal.v1.Proxies.Attend:output_type -> rootfence.internal.v1.Briefing
+	3,  // 12: rootfence.internal.v1.Proxies.Tell:output_type -> rootfence.internal.v1.NoteAnswers
+	10, // [10:13] is the sub-list for method output_type
+	7,  // [7:10] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_rootfence_internal_v1_proxies_proto_init() }

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/base/timing"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
@@ -75,12 +76,17 @@ func (s *ConnectServer) unary(handle grpc.MethodHandler, implementation any) con
 			s.callers.identifyByToken(ctx, message)
 			return nil
 		}
+		began := timing.Now()
 		reply, err := handle(implementation, ctx, receive, nil)
 		s.observe(spec.Procedure, err)
+		call, ok := connect.CallInfoForServerContext(ctx)
 		if err == nil {
+			if ok {
+				call.ResponseHeader().Set(timing.Header, string(timing.AppendEntry(nil, "total", timing.Now()-began)))
+			}
 			return stream.Send(reply)
 		}
-		if call, ok := connect.CallInfoForServerContext(ctx); ok {
+		if ok {
 			call.ResponseHeader().Set(reason.Header, string(reason.Of(err)))
 		}
 		return toConnect(err)

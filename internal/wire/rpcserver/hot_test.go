@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -135,6 +136,8 @@ func (m *mirror) converse(t *testing.T, text string, part int) []string {
 	return responses(conn)
 }
 
+var totalTime = regexp.MustCompile(`^total;dur=\d+\.\d$`)
+
 // responses leaves out what HTTP and JSON give no meaning.
 func responses(from io.Reader) (all []string) {
 	for lines := bufio.NewReader(from); ; {
@@ -147,6 +150,9 @@ func responses(from io.Reader) (all []string) {
 		var body any = string(text)
 		_ = json.Unmarshal(text, &body)
 		dated := response.Header.Get("Date") != ""
+		if took := response.Header["Server-Timing"]; len(took) == 1 && totalTime.MatchString(took[0]) {
+			took[0] = "some"
+		}
 		response.Header.Del("Date")
 		response.Header.Del("Content-Length")
 		all = append(all, fmt.Sprintln(response.Status, response.Header, dated, "closes:", response.Close, body))
@@ -209,6 +215,11 @@ func TestHotAnswersEqualConnects(t *testing.T) {
 	all := sameAnswers(t, hot, cold, strings.Join(hotRequests, ""), whole)
 	if served := hot.viaWeb.Load(); len(all) != len(hotRequests) || served != 1 {
 		t.Errorf("%d requests got %d answers, and net/http saw %d", len(hotRequests), len(all), served)
+	}
+	for _, answer := range all {
+		if strings.Contains(answer, "Server-Timing:[some]") != strings.HasPrefix(answer, "200 ") {
+			t.Errorf("all successes, and only those, should say how long they took: %.300s", answer)
+		}
 	}
 	for _, other := range coldRequests {
 		for _, part := range []int{whole, 61} {

@@ -1,7 +1,7 @@
 //go:build integration
 
-// Package alerts tests deploy/alerts.yml: with promtool, and in a Prometheus that scrapes real nodes.
-// setup.sh installs both.
+// Package alerts tests deploy/alerts.yml and deploy/dashboard.json: with promtool, and in a Prometheus that scrapes
+// real nodes. setup.sh installs both.
 package alerts
 
 import (

@@ -44,6 +44,9 @@ func startPrometheus(t *testing.T, cluster *client.ClusterFile) *prometheus {
 	for _, node := range cluster.Nodes {
 		targets = append(targets, strings.TrimPrefix(node.URL, "https://"))
 	}
+	for _, edge := range cluster.Edges {
+		targets = append(targets, strings.TrimPrefix(edge.URL, "https://"))
+	}
 	server := exec.CommandContext(t.Context(), "prometheus",
 		"--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:0")
 	server.Dir = t.TempDir()

@@ -10,12 +10,14 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
+	"github.com/rootfence/rootfence/internal/dev/standin"
 	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/integration/sdksuite"
 )
@@ -105,6 +107,13 @@ func TestPagesSayWhatAnOperatorWouldMiss(t *testing.T) {
 
 func TestBlocksAndLongLists(t *testing.T) {
 	browse(t, localtest.Start(t, local.Spec{Services: services, Colocate: true}), "lists.test.js")
+}
+
+func TestASlowUpstream(t *testing.T) {
+	f := fleet.Start(t, local.Spec{Services: fleet.StandIns("mail"), Colocate: true})
+	const slow = 400 * time.Millisecond
+	f.Must(f.Upstream("mail").Set(f.Ctx, standin.Behavior{Median: slow, P99: slow}))
+	browse(t, f.Cluster, "slow.test.js")
 }
 
 func TestKeysAndHostileTextOverTLS(t *testing.T) {

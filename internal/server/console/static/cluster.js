@@ -1,6 +1,6 @@
 // Nodes and groups, as the node that serves the console sees them.
 
-/** @import {GroupHealth, Health, NodeHealth} from "./messages.js" */
+/** @import {GroupHealth, Health, Load, NodeHealth} from "./messages.js" */
 import { call } from "./api.js";
 import { el, fill, refill } from "./dom.js";
 import { count, duration, number } from "./format.js";
@@ -16,6 +16,7 @@ export async function clusterPage(page, signal) {
   const body = el("div", "stack", el("p", "loading", "Asking every node…"));
   fill(page, heading("Cluster"), body);
   const showProblems = listing(["Problem"], (/** @type {string} */ problem) => row(problem), 10);
+  const showSlow = listing(["What makes calls slow"], (/** @type {string} */ cause) => row(cause), 10);
   const showPartitions = listing(
     ["Partition", "Replicas", "View age", "Open permits", "Oldest permit"],
     partitionRow,
@@ -23,6 +24,7 @@ export async function clusterPage(page, signal) {
   );
   const showShards = listing(["Group", "Replicas", "Live roots", "Pending revokes"], shardRow, FIRST_ROWS);
   const showNodes = listing(["Node", "Status", "Hosts", "Zone", "Address"], nodeRow, FIRST_ROWS);
+  const showLoads = listing(["Process", "In use", "A call waits", "A sync takes"], loadRow, FIRST_ROWS);
 
   const overview = el("section", "card");
   const cards = [
@@ -30,26 +32,43 @@ export async function clusterPage(page, signal) {
     card("Sink partitions", showPartitions([])),
     card("Authority", showShards([])),
     card("Nodes", showNodes([])),
+    card("Load in the last ten seconds", showLoads([])),
   ];
 
   await watch(page, signal, REFRESH_MS, async () => {
     const health = await call("Cluster/GetHealth", {}, signal);
-    const { problems, groups, nodes } = health;
-    const verdict =
-      problems.length > 0
-        ? notice("bad", `${count(problems.length, "problem")}.`)
-        : notice("good", "Healthy.", "Every node answers, and every group is led and current.");
-    refill(overview, verdict, totals(health), problems.length > 0 && showProblems(problems));
+    const { problems, slow, groups, nodes, loads } = health;
+    refill(
+      overview,
+      verdict(health),
+      totals(health),
+      problems.length > 0 && showProblems(problems),
+      slow.length > 0 && showSlow(slow),
+    );
     showPartitions(groups.filter(({ kind }) => kind === "sink"));
     showShards(groups.filter(({ kind }) => kind !== "sink"));
     showNodes(nodes);
+    showLoads(loads);
     refill(body, cards);
     return false;
   });
 }
 
 /** @param {Health} health */
-function totals({ clusterId, nodes, groups }) {
+function verdict({ problems, slow }) {
+  if (problems.length > 0) return notice("bad", `${count(problems.length, "problem")}.`);
+  if (slow.length > 0) return notice("caution", "Healthy.", "But calls are slow.");
+  return notice("good", "Healthy.", "Every node answers, and every group is led and current.");
+}
+
+/** @param {Load} load */
+function loadRow({ name, busyPercent, busiest, waitMicros, syncMicros }) {
+  const time = (/** @type {number} */ micros) => micros > 0 && `${(micros / 1000).toFixed(1)} ms`;
+  return row(name, [`${busyPercent}% `, muted(`of ${busiest}`)], time(waitMicros), time(syncMicros));
+}
+
+/** @param {Health} health */
+function totals({ clusterId, nodes, groups, load }) {
   /** A group that did not answer is not taken for zero.
    * @param {string} kind @param {(group: GroupHealth) => string} gauge */
   function sum(kind, gauge) {
@@ -83,6 +102,7 @@ function totals({ clusterId, nodes, groups }) {
         sum("sink", (g) => g.overduePermits),
       ),
     ],
+    ["Load", load || muted("not measured yet")],
     ["Cluster id", el("code", {}, clusterId)],
   ]);
 }

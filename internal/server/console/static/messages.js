@@ -43,7 +43,9 @@
  * @typedef {{name: string, kind: string, members: string[], leader: string, moving: boolean, replicas: Replica[],
  *   measured: boolean, viewCurrent: boolean, viewAgeMs: string, openPermits: string, overduePermits: string,
  *   oldestPermitMs: string, liveRoots: string, pendingRevokes: string, oldestPendingMs: string}} GroupHealth
- * @typedef {{clusterId: string, problems: string[], nodes: NodeHealth[], groups: GroupHealth[]}} Health
+ * @typedef {{name: string, busyPercent: number, busiest: string, waitMicros: number, syncMicros: number}} Load
+ * @typedef {{clusterId: string, problems: string[], nodes: NodeHealth[], groups: GroupHealth[],
+ *   load: string, slow: string[], loads: Load[]}} Health
  */
 
 /**

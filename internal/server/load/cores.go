@@ -1,4 +1,4 @@
-package port
+package load
 
 import (
 	"sync"
@@ -17,14 +17,15 @@ var (
 		"Time in which this process's threads were ready, and waited for a core.", nil, nil)
 )
 
-// cores exports what Linux says of the machine's processors. Elsewhere it exports nothing.
-type cores struct {
+// Cores exports what Linux says of the machine's processors. Elsewhere it exports nothing.
+type Cores struct {
 	mu      sync.Mutex
 	threads crowding.Threads
 	waited  time.Duration
 }
 
-func (c *cores) collect(out chan<- prometheus.Metric) {
+// Collect is that of a prometheus.Collector.
+func (c *Cores) Collect(out chan<- prometheus.Metric) {
 	for mode, seconds := range readCoreModes() {
 		out <- prometheus.MustNewConstMetric(coreTime, prometheus.CounterValue, seconds, mode)
 	}
