@@ -54,8 +54,10 @@ func TestAnAnswerAndTheStatusShowASlowUpstream(t *testing.T) {
 
 	operator := localtest.Connect(t, r.File)
 	localtest.Eventually(t, func() error {
-		call.key = rand.Text()
-		call.send(t, r.edges[0], "")
+		for range 6 { // Fewer calls give no figure.
+			call.key = rand.Text()
+			call.send(t, r.edges[0], "")
+		}
 		health, err := operator.Cluster(client.Options{}).GetHealth(t.Context(), &apiv1.GetHealthRequest{})
 		namesIt := func(line string) bool {
 			return strings.HasPrefix(line, "the upstream of "+service+" takes") && strings.Contains(line, "from edge")

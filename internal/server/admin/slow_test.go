@@ -26,8 +26,11 @@ func TestStatusNamesASlowDiskAndStillSucceeds(t *testing.T) {
 	}
 	verdict := regexp.MustCompile(`Load: the busiest process is node (?s:.*)is healthy, but slow:\n  - the disk of node `)
 	localtest.Eventually(t, func() error {
-		effect := &apiv1.CommitRequest{Token: token, Key: rand.Text(), Payload: []byte("hello")}
-		_, err := r.client.Sink("tickets", client.Options{}).Commit(r.ctx(), effect)
+		var err error
+		for range 10 {
+			effect := &apiv1.CommitRequest{Token: token, Key: rand.Text(), Payload: []byte("hello")}
+			_, err = r.client.Commit(r.ctx(), "tickets", effect)
+		}
 		if stdout, _, code := r.try("status"); code != 0 || !verdict.MatchString(stdout) {
 			return fmt.Errorf("status exited %d (%w):\n%s", code, err, stdout)
 		}

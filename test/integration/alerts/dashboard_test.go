@@ -16,7 +16,7 @@ import (
 const dashboardFile = "../../../deploy/dashboard.json"
 
 func TestEveryPanelOfTheDashboardHasData(t *testing.T) {
-	f := fleet.Start(t, local.Spec{Services: fleet.StandIns("payments", "mail"), Shards: 1, TLS: true, Edges: 1})
+	f := fleet.Start(t, local.Spec{Services: fleet.StandIns("tickets", "mail"), Shards: 1, TLS: true, Edges: 1})
 	p := startPrometheus(t, f.Cluster.File)
 	traffic := f.TrafficThrough(f.EdgeClient(), 4, 10*time.Millisecond)
 	traffic.Progress()

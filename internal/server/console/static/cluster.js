@@ -63,7 +63,7 @@ function verdict({ problems, slow }) {
 
 /** @param {Load} load */
 function loadRow({ name, busyPercent, busiest, waitMicros, syncMicros }) {
-  const time = (/** @type {number} */ micros) => micros > 0 && `${(micros / 1000).toFixed(1)} ms`;
+  const time = (/** @type {number} */ micros) => micros > 0 && `${(micros / 1000).toFixed(2)} ms`;
   return row(name, [`${busyPercent}% `, muted(`of ${busiest}`)], time(waitMicros), time(syncMicros));
 }
 
