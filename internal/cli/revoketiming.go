@@ -48,7 +48,7 @@ func millisText(d time.Duration) string { return fmt.Sprintf("%.1f", d.Seconds()
 // printTimings is all that "revocation --timing" prints.
 func printTimings(command *cobra.Command, output *outputFlags, c *client.Client, set incident.Epochs) error {
 	if len(set) > incident.MaxTimings {
-		return fmt.Errorf("--timing takes at most %d roots, and these are %d; name fewer", incident.MaxTimings, len(set))
+		return fmt.Errorf("--timing takes at most %d roots, not %d; name fewer", incident.MaxTimings, len(set))
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), incident.CallTimeout)
 	defer cancel()

@@ -38,12 +38,12 @@ func TestOnlyWhatStaysSlowIsNamed(t *testing.T) {
 			[]string{"node a is at its capacity: calls wait 80 ms for their turn, with 95% of its 4 threads"},
 		},
 		"no cores left": {
-			sample{cpu: ten, cores: map[string]float64{"kernel": 6, "withheld": 3, "disk": 1}, waits: times(9, 80*milli)},
+			sample{cores: map[string]float64{"kernel": 6, "withheld": 3, "disk": 1}, waits: times(9, 80*milli)},
 			[]string{"node a is at its capacity: calls wait 80 ms for their turn, with 90% of its machine's cores"},
 		},
 		"a full group": {
 			sample{cpu: ten, worked: map[string]time.Duration{"pay.0": ten}, waits: times(1000, 80*milli)},
-			[]string{"node a is at its capacity: calls wait 80 ms for their turn, with 100% of the one core that pay.0"},
+			[]string{"node a is at its capacity: calls wait 80 ms for their turn, with 100% of the one core that pay"},
 		},
 		"a slow disk": {
 			sample{cpu: 4 * ten, syncs: times(99, 101*milli), waits: times(1000, 400*milli)},

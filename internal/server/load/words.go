@@ -29,7 +29,9 @@ func Describe(health *apiv1.Health, reports []*apiv1.Load) {
 	busiest := slices.MaxFunc(health.Loads, func(a, b *apiv1.Load) int {
 		return cmp.Compare(a.BusyPercent, b.BusyPercent)
 	})
-	latest := slices.MaxFunc(health.Loads, func(a, b *apiv1.Load) int { return cmp.Compare(a.WaitMicros, b.WaitMicros) })
+	latest := slices.MaxFunc(health.Loads, func(a, b *apiv1.Load) int {
+		return cmp.Compare(a.WaitMicros, b.WaitMicros)
+	})
 	health.Load = fmt.Sprintf("the busiest process is %s, with %s", busiest.Name, use(busiest))
 	if latest.WaitMicros > 0 {
 		health.Load += fmt.Sprintf("; a typical call waits up to %s for its turn", spell(latest.WaitMicros))
@@ -50,7 +52,7 @@ func spell(micros uint32) string {
 func slowProcesses(loads []*apiv1.Load) (lines []string) {
 	for _, l := range loads {
 		if timing.FromMicros(l.SyncMicros) >= slowSync {
-			lines = append(lines, fmt.Sprintf("the disk of %s takes %s for a sync; check the disk, and what else uses it",
+			lines = append(lines, fmt.Sprintf("the disk of %s takes %s for a sync; check it, and what else uses it",
 				l.Name, spell(l.SyncMicros)))
 		}
 	}
