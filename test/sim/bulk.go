@@ -21,7 +21,7 @@ func drawBulk(p *plan, random *rand.Rand) {
 		p.stops = random.IntN(2) == 0
 	}
 	p.pacing = authority.Pacing{
-		LoneRoots: oneOf(random, 0, 0, 1), FencesUnderWay: oneOf(random, 1, 32), LotBytes: oneOf(random, 1, 4<<10),
+		LoneRoots: oneOf(random, 0, 0, 1), LotFences: oneOf(random, 1, 16), LotBytes: oneOf(random, 1, 4<<10),
 	}
 }
 
@@ -36,23 +36,26 @@ func (w *world) revokeMany() {
 			roots = append(roots, root)
 		}
 	}
-	w.retry(func() bool {
-		request := &pb.Cut{Actor: "operator", Reason: "simulated", WaitMs: oneOf[uint32](w.random, 0, 20, 500)}
-		var answers []func(*apiv1.Revocation)
-		for _, root := range roots {
-			request.Roots, answers = append(request.Roots, []byte(root.ID)), append(answers, w.history.Revoke(root))
-		}
-		reply, err := call(w, shard, request)
-		expect(err, request)
-		for i, state := range reply.GetRevocations() {
-			w.note("revoke in bulk: " + state.State)
-			answers[i](state)
-		}
-		return err == nil
-	})
+	w.retry(func() bool { return w.cutTogether(roots, oneOf[uint32](w.random, 0, 20, 500)) })
 	for _, root := range roots {
 		w.retry(func() bool { return !root.Cut() || w.certifyOnceFinal(root) })
 	}
+}
+
+// cutTogether is cut for roots of one shard.
+func (w *world) cutTogether(roots []*history.Root, waitMs uint32) bool {
+	request := &pb.Cut{Actor: "operator", Reason: "simulated", WaitMs: waitMs}
+	var answers []func(*apiv1.Revocation)
+	for _, root := range roots {
+		request.Roots, answers = append(request.Roots, []byte(root.ID)), append(answers, w.history.Revoke(root))
+	}
+	reply, err := call(w, w.shard(roots[0].ID), request)
+	expect(err, request)
+	for i, state := range reply.GetRevocations() {
+		w.note("revoke in bulk: " + state.State)
+		answers[i](state)
+	}
+	return err == nil
 }
 
 // awaitFinals demands that evidence become final although nobody asks for one root's, which would hurry it.

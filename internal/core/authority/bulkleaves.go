@@ -17,13 +17,11 @@ import (
 type Pacing struct {
 	// LoneRoots is the most roots in a cut that is not in bulk.
 	LoneRoots int
-	// FencesUnderWay is about how many fences in bulk may be on their way, from their cut to their partitions.
-	FencesUnderWay int
-	// LotBytes is about the most evidence that is fetched together.
-	LotBytes int
+	// LotFences is about how many fences a lot of cuts makes, and LotBytes how much evidence a lot of leaves has.
+	LotFences, LotBytes int
 }
 
-var defaultPacing = Pacing{LoneRoots: 8, FencesUnderWay: 6144, LotBytes: 512 << 10}
+var defaultPacing = Pacing{LoneRoots: 8, LotFences: 768, LotBytes: 512 << 10}
 
 const (
 	// Each lone root adds loneDebt to a debt that time pays off. While that is above the debt of loneBurst of the
@@ -35,7 +33,7 @@ const (
 	maxYield = 1500 * time.Millisecond
 	// After a lot, the next waits restPerByte for each of its bytes, times the square of the node's crowding. So
 	// evidence and certificates take the cores that are idle, and under one for each shard where none are.
-	restPerByte, maxCrowding = 25 * time.Nanosecond, 3
+	restPerByte, maxCrowding = 25 * time.Nanosecond, 5
 	// Lots go on without a partition that has answered nothing for silentAfter. One that answers, and lacks
 	// some leaf, holds up each lot for at most maxLotGap.
 	silentAfter, maxLotGap = 500 * time.Millisecond, time.Second
@@ -76,7 +74,8 @@ type bulkLeaves struct {
 func (r *revoker) goesAlone(v *revoke, together int) bool {
 	now := r.leader.Now()
 	paidAt := max(r.bulk.lonePaidAt, now) + loneDebt
-	if together > r.pacing.LoneRoots || paidAt > now+time.Duration(loneBurst*r.pacing.LoneRoots)*loneDebt {
+	isOfMany := together > r.pacing.LoneRoots || r.cuts.uncut[v.root] != nil
+	if isOfMany || paidAt > now+time.Duration(loneBurst*r.pacing.LoneRoots)*loneDebt {
 		return v.stop != nil
 	}
 	r.bulk.lonePaidAt = paidAt
@@ -193,7 +192,11 @@ func (r *revoker) fillLot(now replica.Instant) {
 			roots, size = roots+1, size+len(v.partitions)*(emptyLeafBytes+v.carriers/2)
 		}
 	}
-	if crowding := r.crowding(); size > 0 {
+	crowding := r.crowding()
+	if len(r.cuts.waiting) > 0 {
+		crowding = maxCrowding
+	}
+	if size > 0 {
 		b.begunAt, b.restUntil = now, now+time.Duration(float64(size)*crowding*crowding)*restPerByte
 	}
 }

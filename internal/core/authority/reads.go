@@ -40,10 +40,9 @@ func (r *reporter) read(request proto.Message, reply replica.Reply) {
 	case *pb.GetEnded:
 		reply(r.getEnded(request), nil)
 	case *pb.SelectRoots:
-		filter := &apiv1.ListRootsRequest{Labels: request.Labels, Issuer: request.Issuer, States: unfinishedStates}
-		r.list(replica.Urgent, filter, request.After, reply)
+		r.selectRoots(request, replica.AnswerTo(request, reply))
 	case *pb.ListRoots:
-		r.list(replica.Background, request.Filter, request.After, reply)
+		r.list(request.Filter, request.After, reply)
 	case *pb.ListCuts:
 		if err := r.checkNoneIsPartial(request); err != nil {
 			reply(nil, err)
@@ -75,9 +74,20 @@ func (r *reporter) readAndReport(request *pb.Await, reply replica.Answer[*pb.Rev
 	})
 }
 
+// selectRoots only names the epochs, since their revoke waits while it runs.
+func (r *reporter) selectRoots(request *pb.SelectRoots, reply replica.Answer[*pb.RootPage]) {
+	filter := &apiv1.ListRootsRequest{Labels: request.Labels, Issuer: request.Issuer, States: unfinishedStates}
+	candidates := r.unacknowledged.candidates(filter, ident.Root(request.After), pageReads)
+	r.readAhead(replica.Urgent, r.fetchRecords(candidates...), func() {
+		reply(r.page(candidates, filter, func(root ident.Root, _ *pb.RootRecord) *apiv1.Root {
+			return &apiv1.Root{Root: root.Name(), Epoch: root.Epoch()}
+		}), nil)
+	})
+}
+
 // list takes its candidates from the smallest set that has all that match the filter.
 // Only a list of acknowledged roots by no label and no issuer reads all of the shard's history.
-func (r *reporter) list(priority replica.Priority, filter *apiv1.ListRootsRequest, after []byte, reply replica.Reply) {
+func (r *reporter) list(filter *apiv1.ListRootsRequest, after []byte, reply replica.Reply) {
 	states := filter.GetStates()
 	var candidates []ident.Root
 	if len(states) > 0 && !slices.ContainsFunc(states, func(state string) bool {
@@ -88,9 +98,9 @@ func (r *reporter) list(priority replica.Priority, filter *apiv1.ListRootsReques
 		candidates = r.unacknowledged.candidates(filter, ident.Root(after), pageReads)
 	}
 	answer := func() {
-		r.readAhead(priority, r.fetchRecords(candidates...), func() {
+		r.readAhead(replica.Background, r.fetchRecords(candidates...), func() {
 			matches := func(record *pb.RootRecord) bool { return hasLabelsAndIssuer(record, filter) }
-			r.archivist.CompletePage(r.page(candidates, filter), filter, matches, reply)
+			r.archivist.CompletePage(r.page(candidates, filter, r.describe), filter, matches, reply)
 		})
 	}
 	if len(states) > 0 && !slices.Contains(states, "acknowledged") {
@@ -101,7 +111,7 @@ func (r *reporter) list(priority replica.Priority, filter *apiv1.ListRootsReques
 	if stored == nil {
 		stored = r.roots.Keys("", string(after), pageReads)
 	}
-	r.leader.Offload(priority, func() {
+	r.leader.Offload(replica.Background, func() {
 		for _, key := range stored() {
 			candidates = append(candidates, ident.Root(key))
 		}
@@ -111,7 +121,9 @@ func (r *reporter) list(priority replica.Priority, filter *apiv1.ListRootsReques
 	}, answer)
 }
 
-func (r *reporter) page(candidates []ident.Root, filter *apiv1.ListRootsRequest) *pb.RootPage {
+func (r *reporter) page(
+	candidates []ident.Root, filter *apiv1.ListRootsRequest, describe func(ident.Root, *pb.RootRecord) *apiv1.Root,
+) *pb.RootPage {
 	size := pageRoots
 	if wanted := int(filter.GetPageSize()); wanted > 0 {
 		size = min(size, wanted)
@@ -119,7 +131,7 @@ func (r *reporter) page(candidates []ident.Root, filter *apiv1.ListRootsRequest)
 	page, evidenceReads, archiveReads := &pb.RootPage{}, 0, 0
 	for i, root := range candidates {
 		if record := r.peek(root); record != nil && r.matches(root, record, filter) {
-			page.Roots = append(page.Roots, r.describe(root, record))
+			page.Roots = append(page.Roots, describe(root, record))
 			if record.HasLeft() {
 				archiveReads++
 			} else if mustReadEvidence(record) {

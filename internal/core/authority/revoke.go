@@ -130,18 +130,12 @@ func explainsNoConfirmation(leaf *pb.PartitionLeaf) bool {
 func (r *revoker) takeCut(c *pb.Cut, done func(result)) {
 	decide(r.loop, func() (result, bool) { return r.planCut(c) }, done, func() {
 		r.expectCuts(len(c.Roots))
-		entry, cost := &pb.ShardEntry{Command: &pb.ShardEntry_Cut{Cut: c}}, cutCost*len(c.Roots)
 		if len(c.Roots) <= r.pacing.LoneRoots || r.leader.Suspect() { // A suspect shard delivers no fence.
-			r.submitNow(entry, cost, done)
+			submitCut(r, c, done)
 			return
 		}
-		r.crowding() // The meter then has a figure when the first lot needs one.
-		r.cuts.add(c.Roots, r.leader.Now(), func(applied func(replica.Instant)) {
-			r.submitNow(entry, cost, func(res result) {
-				applied(r.leader.Now())
-				done(res)
-			})
-		})
+		r.crowding() // The meter then has a figure when the first leaves are due.
+		r.cuts.add(c, done)
 	})
 }
 

@@ -33,9 +33,9 @@ func eachChunk[T any](m *topology.Map, items []T, slotOf func(T) ident.Slot, siz
 	return relay.LeastSettled(relay.Concurrently(len(chunks), func(i int) error { return do(*chunks[i]) }))
 }
 
-// chunksAtOnce is how many of one call's changes a shard gets at a time. With more, the last ones would use up their
-// retries behind the call's own first ones.
-const chunksAtOnce = 2
+// A shard gets so many of one call's chunks at a time. With more, the last ones would use up their retries behind the
+// call's own first ones. A shard puts off a cut only briefly, so more cuts would also outrun a slow machine's fences.
+const suspensionsAtOnce, cutsAtOnce = 4, 2
 
 // turns has a call's chunks wait for their shards. It is nil for a call so small that none need wait.
 type turns map[*topology.Group]*shardTurns
@@ -46,7 +46,7 @@ type shardTurns struct {
 	silence atomic.Pointer[error]
 }
 
-func newTurns(m *topology.Map, roots int) turns {
+func newTurns(m *topology.Map, roots, chunksAtOnce int) turns {
 	if roots <= chunksAtOnce*rootsPerChunk {
 		return nil
 	}

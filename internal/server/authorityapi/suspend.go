@@ -300,7 +300,7 @@ func (a *Server) changeSuspensions(
 	following, stop := context.WithCancel(ctx)
 	defer stop()
 	m := a.config.Caller.Map()
-	turns := newTurns(m, len(roots))
+	turns := newTurns(m, len(roots), suspensionsAtOnce)
 	err := eachChunk(m, roots, ident.Root.Slot, rootsPerChunk, func(c chunk[ident.Root]) error {
 		request, call := requestFor(c), &relay.Call{To: c.shard, Writes: true, Urgent: true}
 		_, resumes := request.(*pb.Resume)
