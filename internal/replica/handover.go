@@ -20,6 +20,8 @@ const (
 	patience = 300 * time.Millisecond
 	// lingerTime is how long a node that stops stays for the requests that are on their way to it.
 	lingerTime = 150 * time.Millisecond
+	// startTime is how long after a handover new work may wait for the successor's Role to start.
+	startTime = 250 * time.Millisecond
 )
 
 // handover is the end of a leadership.
@@ -91,6 +93,30 @@ func (l *leadership) finishBy() Instant {
 		return l.since + quiesceTime
 	}
 	return l.since
+}
+
+// takeOver is called when a leadership is handed to this replica.
+func (r *replica) takeOver() {
+	const roundTrips = 3 // The vote, the first entry, and the Role's first question.
+	r.startBy = r.node.shell.Now() + startTime + roundTrips*r.roundTrip
+}
+
+// isStarting reports that new work should wait for the Role. Once it is false, it stays so.
+func (l *leadership) isStarting() bool {
+	r := l.r
+	if r.startBy != 0 && (r.now >= r.startBy || !IsStarting(l.role)) {
+		r.startBy = 0
+	}
+	return r.startBy != 0
+}
+
+// releaseEarly gives the Role the requests that have waited for it, or refuses them if it is ending.
+func (l *leadership) releaseEarly() {
+	early := l.early
+	l.early = nil
+	for _, q := range early {
+		l.r.onRequest(q)
+	}
 }
 
 // Resign has the node hand its leaderships over and seek no more, before it stops.

@@ -30,6 +30,8 @@ type leadership struct {
 	role Role
 	// requests holds each *calls.Request that the Role has not answered.
 	requests list.List
+	// early has the requests that wait for the Role to start.
+	early []*calls.Request
 	// taking is the request that the Role is being given, or nil.
 	taking *calls.Request
 
@@ -88,6 +90,7 @@ func (r *replica) endLeadership() {
 	r.leadership = nil
 	r.node.linger()
 	r.node.calls.Learn(r.id, r.node.self, r.location())
+	l.releaseEarly()
 	for l.requests.Len() > 0 {
 		l.answer(l.requests.Front(), nil, reason.OutcomeUnknown.Errorf(
 			"the leader of %s changed before it answered; try again with the same key", r.group().Name))
@@ -109,6 +112,8 @@ func (r *replica) onRequest(q *calls.Request) {
 	case q.Class != calls.Urgent && l.overloaded(q):
 		q.Reply(nil,
 			reason.Overloaded.Errorf("%s cannot write as fast as it is asked to; try again later", r.group().Name))
+	case q.Class == calls.Normal && l.isStarting():
+		l.early = append(l.early, q)
 	default:
 		place := l.requests.PushBack(q)
 		l.taking = q
@@ -148,7 +153,13 @@ func (l *leadership) dropAbandoned() {
 }
 
 func (l *leadership) step() (wake Instant) {
-	wake = l.role.Step()
+	if len(l.early) > 0 && (l.successor != 0 || !l.isStarting()) {
+		l.releaseEarly()
+	}
+	if wake = l.role.Step(); len(l.early) > 0 {
+		// An entry that is applied later in this step may end the start, and causes another step.
+		wake = min(wake, l.r.startBy)
+	}
 	l.flush()
 	if l.successor == 0 {
 		return wake
@@ -159,6 +170,7 @@ func (l *leadership) step() (wake Instant) {
 	}
 	l.r.endLeadership()
 	if l.successor == l.r.node.self {
+		l.r.takeOver()
 		return l.r.now
 	}
 	l.r.raft.TransferLeader(uint64(l.successor))

@@ -53,6 +53,18 @@ type Role interface {
 	Step() (wake Instant)
 }
 
+// Starter is a Role that must refuse new work until it has heard from other groups.
+// After a handover, requests of the class Normal wait for that briefly, so that a planned move refuses none.
+type Starter interface {
+	IsStarting() bool
+}
+
+// IsStarting is false for a Role that is no Starter.
+func IsStarting(role Role) bool {
+	starter, ok := role.(Starter)
+	return ok && starter.IsStarting()
+}
+
 // Reply answers a request with a message, or with an error that has a reason. It may first give parts of the answer.
 type Reply = calls.Reply
 

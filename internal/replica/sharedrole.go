@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -119,6 +120,11 @@ func (r *sharedRole) Step() Instant {
 	})
 	r.proposeNext()
 	return r.wake
+}
+
+// IsStarting implements Starter.
+func (r *sharedRole) IsStarting() bool {
+	return slices.ContainsFunc(r.tenants, func(t *tenantLeader) bool { return IsStarting(t.role) })
 }
 
 func (r *sharedRole) proposeNext() {

@@ -128,6 +128,8 @@ func (r *spyRole) Request(request proto.Message, reply replica.Reply) {
 	r.Role.Request(request, reply)
 }
 
+func (r *spyRole) IsStarting() bool { return replica.IsStarting(r.Role) }
+
 // reader is a replica.Leader that lets a follower's machine answer reads, once the run is over.
 type reader struct{ *process }
 

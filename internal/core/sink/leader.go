@@ -1,6 +1,8 @@
 package sink
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rootfence/rootfence/ident"
@@ -72,6 +74,11 @@ func (m *machine) Lead(leader replica.Leader) replica.Role {
 	r.archivist = newArchivist(r)
 	r.beginServiceSteps()
 	return r
+}
+
+// IsStarting implements replica.Starter. Until each shard has answered, some effects would get STALE_VIEW.
+func (r *role) IsStarting() bool {
+	return slices.ContainsFunc(r.view.shards, func(s *shardView) bool { return !s.confirmed })
 }
 
 // servedWhileSuspect has what cannot be false on old disks. A delivery is applied, and not answered.
