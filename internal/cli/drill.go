@@ -89,6 +89,8 @@ only if every promise and each of the file's limits holds.`,
 	set.BoolVar(&options.Colocate, "colocate", false, "let three processes host every group")
 	set.BoolVar(&options.Isolate, "isolate", false, isolateUsage)
 	command.MarkFlagsMutuallyExclusive("colocate", "isolate")
+	set.IntVar(&options.GeneratorCores, "generator-cores", 0,
+		"keep the drill and its upstreams to `N` cores, and the nodes and edges to the others (Linux)")
 	set.IntVar(&options.InFlight, "in-flight", 0,
 		"keep `N` live effects in flight in place of the file's rate, to find the most that the cluster takes")
 	set.StringVar(&options.Program, "program", "", "lay out and run the local cluster with another release's `PROGRAM`")

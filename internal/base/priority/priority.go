@@ -1,4 +1,4 @@
-// Package priority has the kernel favour other processes over one.
+// Package priority has the kernel favour other processes over one, or keep it to some cores.
 package priority
 
 import (

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/rootfence/rootfence/internal/base/priority"
 )
 
 // reaper leads the process group of a cluster, and kills it when this process
@@ -65,7 +67,12 @@ func (c *Cluster) spawn(name string, argv []string) (*process, error) {
 	p.command.Stdout, p.command.Stderr = log, log
 	p.command.Env = append(os.Environ(), c.spec.Env...)
 	p.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: c.reaper.command.Process.Pid}
-	if err := p.command.Start(); err != nil {
+	if c.spec.Cores == nil || strings.HasSuffix(name, upstreamName("")) {
+		err = p.command.Start()
+	} else {
+		err = priority.StartOn(c.spec.Cores, p.command.Start)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("starting %s: %w", name, err)
 	}
 	go func() {

@@ -28,6 +28,8 @@ type Spec struct {
 	Release string
 	// Env is added to the environment of every process.
 	Env []string
+	// Cores, if set, are the only ones that the nodes and edges run on.
+	Cores []int
 	// Log hears of processes that end by themselves.
 	Log *slog.Logger
 

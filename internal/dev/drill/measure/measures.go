@@ -115,6 +115,7 @@ type Point struct {
 	LatenessP99    Value `json:"generator_lateness_p99_ms"`
 	Sent           int64 `json:"sent"`
 	Confirmed      int64 `json:"confirmed"`
+	Effects        int64 `json:"effects"`
 	Disturbed      bool  `json:"disturbed"`
 }
 
@@ -129,6 +130,7 @@ func (s *Samples) Series() []Point {
 			AckP50:  second.Ack.Percentile(50), AckP99: second.Ack.Percentile(99),
 			CertificateP50: second.Certificate.Percentile(50), CertificateP99: second.Certificate.Percentile(99),
 			LatenessP99: second.Late.Percentile(99), Sent: second.Sent, Confirmed: second.Confirmed,
+			Effects: second.Effects,
 		}
 	}
 	return points

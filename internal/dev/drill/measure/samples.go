@@ -41,6 +41,8 @@ type Second struct {
 	// Sent and Confirmed count the effects and spawns of every kind that were sent, or confirmed, in it.
 	Sent      int64 `json:"sent"`
 	Confirmed int64 `json:"confirmed"`
+	// Effects counts only the effects that were confirmed in it. A spawn whose effect then fails is wasted.
+	Effects int64 `json:"effects"`
 	// Excess counts the requests of floods and overloads, and HeldBack those that no stream would take.
 	Excess   int64 `json:"excess"`
 	HeldBack int64 `json:"held_back"`
@@ -54,6 +56,7 @@ func (s *Second) merge(other Second) {
 	s.Certificate.Merge(other.Certificate)
 	s.Late.Merge(other.Late)
 	s.Sent, s.Confirmed = s.Sent+other.Sent, s.Confirmed+other.Confirmed
+	s.Effects += other.Effects
 	s.Excess, s.HeldBack = s.Excess+other.Excess, s.HeldBack+other.HeldBack
 	s.Disturbed = s.Disturbed || other.Disturbed
 }

@@ -133,7 +133,9 @@ func (t *taker) takeEffects(from, to record.EffectID) *Samples {
 		e := t.Effects.At(id)
 		t.takeRequest(s, e.Request, e.Answer, e.Class() == record.Excess)
 		if e.Class() != record.History && e.Answer == record.Confirmed && e.Done <= t.End {
-			timed++
+			if timed++; e.Done >= t.Start && e.Done < t.End {
+				t.second(s, e.Done).Effects++
+			}
 		}
 		if e.Class() != record.Live {
 			continue
