@@ -25,7 +25,6 @@ import (
 // The defaults are one lane's part of real-fleet at 50,000 effects a second.
 var (
 	rate    = flag.Int("rate", 2200, "calls a second")
-	free    = flag.Bool("free", true, "refuse the first calls of a stuck address, as an edge does")
 	starts  = flag.Int("starts", 330, "connections that the server starts in a second")
 	latency = flag.Duration("latency", 20*time.Millisecond, "how long the backend takes")
 )
@@ -65,7 +64,7 @@ func main() {
 	keys.Close()
 	limits := connlimit.Limits{
 		Connections: 4096, KnownBytes: 1 << 30, AnonymousBytes: 1 << 30,
-		StartsPerSecond: *starts, FreeStuckCallers: *free,
+		StartsPerSecond: *starts,
 	}
 	go port.New(listener, keys.TLS, connlimit.New(limits)).Serve(ctx, api, nil)
 	url := "https://" + listener.Addr().String()

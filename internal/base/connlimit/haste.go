@@ -1,8 +1,8 @@
 package connlimit
 
 import (
-	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -10,88 +10,83 @@ import (
 // it sends each call with no time left, hangs up, and connects again. It then never catches up, however idle the
 // server is. Only answers that take no time at all keep its connections open and empty its queue.
 const (
-	// A caller is hasty if it hangs up on a call within hastyWithin of its connection's first call.
+	// A call has come from a queue if it follows the last answer within atOnce, besides the round trip.
+	atOnce = 10 * time.Millisecond
+	// A caller is hasty if it hangs up within hastyWithin of its call. One that a slow upstream has outlasted is not.
 	hastyWithin = 250 * time.Millisecond
-	// An address is stuck once it has had stuckHangUps hasty callers, over at least stuckAfter, with no gap as long.
-	// They must be one in stuckPart of its new connections, since many healthy callers may share a balancer's address.
-	stuckHangUps, stuckAfter, stuckPart = 64, 400 * time.Millisecond, 3
-	// At least stuckKnown of them must have had a valid token or key, or strangers could have that address refused.
-	stuckKnown = 8
-	// For stuckFor, each of its new connections then has all new work refused for refuseFor.
-	stuckFor, refuseFor = 2 * time.Second, 100 * time.Millisecond
-	// maxHastyAddresses bounds the memory. Further addresses are not followed.
-	maxHastyAddresses = 4096
+	// Some pool is stuck if, within that time again, there are stuckHangUps hasty callers and one for each stuckPart
+	// connections. stuckKnown of them must have had a valid token or key, so that strangers cannot bring it about.
+	stuckHangUps, stuckPart, stuckKnown = 8, 256, 4
+	// Calls from queues are then refused for stuckFor. A balancer's connections look the same, so each connection
+	// is refused for only that long, and then served for twice as long.
+	stuckFor = 500 * time.Millisecond
 )
 
-// haste follows the addresses with hasty callers. Its times are on the pool's clock.
+// haste follows a pool's hasty callers. Its times are on the pool's clock.
 type haste struct {
-	mu        sync.Mutex
-	byAddress map[string]hastyAddress
-	sweptAt   time.Duration
+	// stuckUntil is 0 once it has passed, so that a call need not read the clock.
+	stuckUntil atomic.Int64
+
+	mu             sync.Mutex
+	since          int64
+	hangUps, known int
 }
 
-type hastyAddress struct {
-	hangUps, known, connections int
-	first, last, stuckUntil     time.Duration
+// followsAtOnce reports that the caller sent its last bytes as soon as it had heard from the server.
+func (c *Conn) followsAtOnce() bool {
+	socket, ok := c.Conn.(interface{ Silence() (time.Duration, bool) })
+	if !ok {
+		return false
+	}
+	silence, isKnown := socket.Silence()
+	return isKnown && silence < atOnce
 }
 
-// BeginSoleCall notes a call on a connection that carries one at a time. It reports whether new work should be
-// refused at once.
-func (c *Conn) BeginSoleCall() (refuse bool) {
-	if c == nil || !c.pool.limits.FreeStuckCallers {
+// hasStuckCallers reads the clock only if it may have.
+func (p *Pool) hasStuckCallers() bool {
+	until := p.haste.stuckUntil.Load()
+	if until != 0 && p.now() >= until {
+		p.haste.stuckUntil.CompareAndSwap(until, 0)
+		return false
+	}
+	return until != 0
+}
+
+// ShortensQueue is for new work on a connection that carries one call at a time. It reports that the call should be
+// refused, since it has queued in a pool that is stuck, or that an overloaded server would soon leave stuck.
+func (c *Conn) ShortensQueue(isOverloaded bool) bool {
+	if c == nil || !isOverloaded && !c.pool.hasStuckCallers() || !c.followsAtOnce() {
 		return false
 	}
 	now := c.pool.now()
-	if c.firstCallAt.CompareAndSwap(0, now) {
-		c.stuck.Store(c.pool.haste.addConnection(c.host, time.Duration(now)))
+	if from := c.refusedFrom.Load(); from == 0 || time.Duration(now-from) >= 3*stuckFor {
+		c.refusedFrom.Store(now)
 	}
-	return c.stuck.Load() && time.Duration(now-c.firstCallAt.Load()) < refuseFor
+	return time.Duration(now-c.refusedFrom.Load()) < stuckFor
 }
 
 // NoteHangUp says that the caller left so long before the answer to such a call, which may have shown who it is.
 func (c *Conn) NoteHangUp(ago time.Duration) {
-	if c == nil || !c.pool.limits.FreeStuckCallers {
+	if c == nil {
 		return
 	}
-	if now := c.pool.now(); time.Duration(now-c.firstCallAt.Load())-ago < hastyWithin {
-		c.pool.haste.addHangUp(c.host, !c.Anonymous(), time.Duration(now))
-	}
-}
-
-func (h *haste) addConnection(address string, now time.Duration) (stuck bool) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	a, followed := h.byAddress[address]
-	if followed {
-		a.connections++
-		h.byAddress[address] = a
-	}
-	return now < a.stuckUntil
-}
-
-func (h *haste) addHangUp(address string, isKnown bool, now time.Duration) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if now-h.sweptAt > stuckFor {
-		h.sweptAt = now
-		maps.DeleteFunc(h.byAddress, func(_ string, a hastyAddress) bool { return now-a.last > stuckFor })
-	}
-	a, followed := h.byAddress[address]
-	if now < a.stuckUntil || !followed && len(h.byAddress) >= maxHastyAddresses {
+	p, now := c.pool, c.pool.now()
+	if time.Duration(now-c.heardAt.Load())-ago >= hastyWithin {
 		return
 	}
-	if !followed || now-a.last > stuckAfter {
-		a = hastyAddress{first: now}
+	p.mu.Lock()
+	enough := max(stuckHangUps, p.known.count/stuckPart)
+	p.mu.Unlock()
+	h := &p.haste
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if time.Duration(now-h.since) > hastyWithin {
+		h.since, h.hangUps, h.known = now, 0, 0
 	}
-	if isKnown {
-		a.known++
+	if !c.Anonymous() {
+		h.known++
 	}
-	if a.hangUps, a.last = a.hangUps+1, now; a.hangUps >= stuckHangUps && now-a.first >= stuckAfter {
-		if a.hangUps*stuckPart >= a.connections && a.known >= stuckKnown {
-			a.stuckUntil = now + stuckFor
-		} else {
-			a = hastyAddress{first: now, last: now}
-		}
+	if h.hangUps++; h.hangUps >= enough && h.known >= stuckKnown {
+		h.stuckUntil.Store(now + int64(stuckFor))
 	}
-	h.byAddress[address] = a
 }

@@ -6,43 +6,67 @@ import (
 	"time"
 )
 
-// hangUpForASecond opens a connection each millisecond, and has one in every so many hang up on its first call.
-func hangUpForASecond(oneIn int) *Pool {
-	p := New(Limits{Connections: 4000, AnonymousBytes: 1 << 20, FreeStuckCallers: true})
-	for i, c := range add(p, 1000, 1, Caller{Name: "root"}) {
-		time.Sleep(time.Millisecond)
-		if c.BeginSoleCall(); i%oneIn == 0 {
-			c.NoteHangUp(0)
-		}
+func (s *socket) Silence() (time.Duration, bool) { return s.silence, true }
+
+// hangUp has that many callers leave, each so long after its call.
+func hangUp(p *Pool, callers int, caller Caller, after time.Duration) {
+	conns := add(p, callers, 1, caller)
+	for _, c := range conns {
+		_, _ = c.Read(nil)
 	}
-	return p
+	time.Sleep(after)
+	for _, c := range conns {
+		c.NoteHangUp(0)
+		c.Close()
+	}
 }
 
-func TestOnlyTheFirstCallsOfAStuckAddressAreRefused(t *testing.T) {
+func largePool() *Pool { return New(Limits{Connections: 1 << 14, AnonymousBytes: 1 << 20}) }
+
+func TestOnlyCallsFromAQueueAreRefusedAndOnlyWhileCallersHangUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := hangUpForASecond(2)
-		own, other := add(p, 1, 1, Caller{})[0], add(p, 1, 2, Caller{})[0]
-		if !own.BeginSoleCall() || other.BeginSoleCall() {
-			t.Error("the wrong address is refused")
+		p := largePool()
+		queued, unhurried := add(p, 1, 1, Caller{})[0], add(p, 1, 1, Caller{})[0]
+		unhurried.Conn.(*socket).silence = atOnce
+		if hangUp(p, stuckHangUps, Caller{Name: "root"}, time.Millisecond); !queued.ShortensQueue(false) ||
+			unhurried.ShortensQueue(false) {
+			t.Error("the wrong call is refused")
 		}
-		if time.Sleep(refuseFor); own.BeginSoleCall() {
-			t.Error("a connection that has stayed is still refused")
-		}
-		if time.Sleep(stuckFor); add(p, 1, 1, Caller{})[0].BeginSoleCall() {
-			t.Error("the address is still refused")
+		if time.Sleep(stuckFor); add(p, 1, 1, Caller{})[0].ShortensQueue(false) {
+			t.Error("calls are still refused")
 		}
 	})
 }
 
-func TestNeitherAFewHastyCallersNorOneMassHangUpMakeAnAddressStuck(t *testing.T) {
+func TestACallerThatKeepsHangingUpCannotShutABalancerOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := hangUpForASecond(10)
-		time.Sleep(time.Second)
-		for _, c := range add(p, 1000, 1, Caller{Name: "root"}) {
-			if c.BeginSoleCall() {
-				t.Fatal("a call is refused")
+		p, refused := largePool(), 0
+		balancer := add(p, 1, 1, Caller{})[0]
+		for range 300 {
+			if hangUp(p, stuckHangUps, Caller{Name: "root"}, stuckFor/10); balancer.ShortensQueue(false) {
+				refused++
 			}
-			c.NoteHangUp(0)
+		}
+		if refused != 100 {
+			t.Errorf("%d of 300 calls were refused", refused)
 		}
 	})
+}
+
+func TestHangUpsThatShowNoStuckPool(t *testing.T) {
+	for name, happen := range map[string]func(*Pool){
+		"of strangers":          func(p *Pool) { hangUp(p, 1000, Caller{}, time.Millisecond) },
+		"after a slow upstream": func(p *Pool) { hangUp(p, 1000, Caller{Name: "root"}, hastyWithin) },
+		"of a few in a large fleet": func(p *Pool) {
+			add(p, 4*stuckHangUps*stuckPart, 2, Caller{Name: "fleet"})
+			hangUp(p, 2*stuckHangUps, Caller{Name: "root"}, time.Millisecond)
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := largePool()
+			if happen(p); add(p, 1, 1, Caller{})[0].ShortensQueue(false) {
+				t.Errorf("hang-ups %s get a call refused", name)
+			}
+		})
+	}
 }

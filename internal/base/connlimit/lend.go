@@ -6,7 +6,6 @@ import "github.com/rootfence/rootfence/internal/base/readloop"
 type lendable interface {
 	Lend(readloop.Line, readloop.Reader)
 	TryWrite([]byte) int
-	AwaitRound(readloop.Guest, <-chan struct{})
 }
 
 // Lend is that of readloop.Socket, and returns at once for any other socket. Writes must be queued.
@@ -16,16 +15,6 @@ func (c *Conn) Lend(line readloop.Line, reader readloop.Reader) {
 		c.lent.Store(true)
 		defer c.lent.Store(false)
 		socket.Lend(line, reader)
-	}
-}
-
-// AwaitRound is that of readloop.Socket, and returns at once for any other socket.
-func (c *Conn) AwaitRound(kind readloop.Guest, gone <-chan struct{}) {
-	if c == nil {
-		return
-	}
-	if socket, ok := c.Conn.(lendable); ok {
-		socket.AwaitRound(kind, gone)
 	}
 }
 

@@ -35,9 +35,6 @@ type Limits struct {
 	MinAge, MaxAge time.Duration
 	// StartsPerSecond, if set, is how many new connections are read from in a second. The others wait their turn.
 	StartsPerSecond int
-	// FreeStuckCallers lets BeginSoleCall ask for refusals, which end a loop of timeouts and handshakes (haste.go).
-	// It is for ports that hold whole fleets. journal/edges-in-overload.md has the figures.
-	FreeStuckCallers bool
 }
 
 // WithinOpenFiles lowers a number of connections to a quarter of the process's limit on open files.
@@ -107,7 +104,6 @@ func (e *evictions) recent() bool { return e.count > 0 && time.Since(e.last) < s
 func New(limits Limits) *Pool {
 	return &Pool{
 		limits: limits, began: time.Now(), starts: newStartQueue(limits.StartsPerSecond),
-		haste:     haste{byAddress: map[string]hastyAddress{}},
 		anonymous: class{owners: map[Caller]*owner{}, slowed: map[Caller]*pace{}, byteLimit: limits.AnonymousBytes},
 		known:     class{owners: map[Caller]*owner{}, slowed: map[Caller]*pace{}, byteLimit: limits.KnownBytes},
 	}

@@ -11,8 +11,9 @@ import (
 // socket is a connection from a host, which always has a byte to read.
 type socket struct {
 	net.Conn
-	host   byte
-	closed bool
+	host    byte
+	closed  bool
+	silence time.Duration
 }
 
 func (s *socket) RemoteAddr() net.Addr   { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, s.host)} }

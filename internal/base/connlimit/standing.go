@@ -16,9 +16,15 @@ func (c *Conn) NoteCredential(accepted bool) {
 	}
 }
 
-// AddWork counts more bytes, or fewer, as HoldWork does.
+// AddWork counts more bytes, or fewer, as HoldWork does. It counts only whole workUnits, which are less than an idle
+// connection takes anyway. So the usual call takes no lock, and writes to no memory that connections share.
 func (c *Conn) AddWork(bytes int) {
-	if c != nil {
-		c.calls.Add(bytes)
+	const workUnit = 8 << 10
+	if c == nil {
+		return
+	}
+	after := int(c.callBytes.Add(int64(bytes)))
+	if units := after/workUnit - (after-bytes)/workUnit; units != 0 {
+		c.calls.Add(units * workUnit)
 	}
 }

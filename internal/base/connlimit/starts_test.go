@@ -92,3 +92,18 @@ func TestAShortPoolStartsFewerAndNoneThatItHasClosed(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOverloadedServerStartsFewerConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var delay atomic.Int64
+		delay.Store(int64(8 * easyDelay))
+		p := New(Limits{Connections: 1000, AnonymousBytes: 1 << 20, StartsPerSecond: 320})
+		p.GiveWay(func() time.Duration { return time.Duration(delay.Load()) })
+		started := startAll(add(p, 500, 1, Caller{}))
+		time.Sleep(time.Second)
+		wantAbout(t, started, (startsAtOnce+320)/8)
+		delay.Store(0)
+		time.Sleep(2 * time.Second)
+		wantAbout(t, started, 500)
+	})
+}

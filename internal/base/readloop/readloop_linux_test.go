@@ -8,9 +8,9 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -68,7 +68,7 @@ func TestWhateverEndsALoanIsSeenByTheNextRead(t *testing.T) {
 				s.awaitLoan(t)
 				c.end(ends{caller, s, stop})
 			})
-			s.Lend(Pipelined, func(Pressure, Worker) bool { return true })
+			s.Lend(Pipelined, func(Worker) bool { return true })
 			ending.Wait()
 			if c.want == nil {
 				must.Get(caller.Write([]byte("y")))
@@ -101,7 +101,7 @@ func TestNoByteIsLostAsLoansBeginAndEnd(t *testing.T) {
 			var got bytes.Buffer
 			for got.Len() < len(sent) {
 				limit := min(got.Len()+readSize*3/2, len(sent))
-				s.Lend(Line(i)%lineCount, func(Pressure, Worker) bool {
+				s.Lend(Line(i)%lineCount, func(Worker) bool {
 					_, err := io.CopyN(&got, s, int64(limit-got.Len()))
 					return errors.Is(err, ErrDrained)
 				})
@@ -115,84 +115,51 @@ func TestNoByteIsLostAsLoansBeginAndEnd(t *testing.T) {
 	all.Wait()
 }
 
-func loneLoop() *loop {
-	p := &loop{set: new(set)}
-	p.set.loops = []*loop{p}
-	p.set.active.Store(1)
-	return p
-}
-
-// pressures has a loop serve that many sockets, all ready at once, on a simulated clock. Each reader takes the cost.
-// It returns how many readers were told each pressure.
-func pressures(t *testing.T, in Line, sockets int, cost func(turn int) time.Duration) (told [Shedding + 1]int) {
-	pair := must.Get(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0))
-	defer unix.Close(pair[0])
-	defer unix.Close(pair[1])
-	zeros := pair[0]
-	must.Get(unix.Write(pair[1], make([]byte, sockets)))
-	synctest.Test(t, func(*testing.T) {
-		p := loneLoop()
-		var q line
-		for i := range sockets {
-			l := &loan{socket: &Socket{loops: p.set}, fd: zeros, line: in}
-			l.socket.loan, l.reader = l, func(pressure Pressure, _ Worker) bool {
-				time.Sleep(cost(i))
-				told[pressure], l.socket.loan = told[pressure]+1, nil
-				return false
+func TestOnlyManySocketsThatWaitLongAreABacklog(t *testing.T) {
+	for name, c := range map[string]struct {
+		sockets int
+		waited  time.Duration
+		want    bool
+	}{
+		"a crowd that waits long": {manySockets, longWait, true},
+		"a crowd that has come":   {10_000, longWait / 2, false},
+		"a few slow readers":      {manySockets - 1, time.Minute, false},
+	} {
+		for in := range lineCount {
+			p := loop{began: time.Now()}
+			p.lines[in].waiting = slices.Repeat([]turn{{since: p.began.Add(-c.waited)}}, c.sockets)
+			if got := p.HasBacklog(); got != c.want {
+				t.Errorf("%s in line %d is a backlog: %v", name, in, got)
 			}
-			q.waiting = append(q.waiting, turn{l, time.Now()})
 		}
-		for left := sockets; left > 0; {
-			left = p.serve(&q, make([]byte, 1))
-		}
-	})
-	return told
-}
-
-func TestALoopThatIsBehindShedsPipelinedWorkButNeverAll(t *testing.T) {
-	const cost, late = 100 * time.Microsecond, 5000
-	const calm = int((longWait + behindAfter) / cost)
-	each := func(int) time.Duration { return cost }
-	told := pressures(t, Pipelined, calm+late, each)
-	if told[Calm] != calm+manySockets-1 || told[Behind] < 3*int(tick/cost) || told[Shedding] < late/2 {
-		t.Errorf("the readers were told %v", told)
-	}
-	if told := pressures(t, OneAtATime, calm+late, each); told[Calm] != calm+late {
-		t.Errorf("readers of one call at a time were told %v", told)
 	}
 }
 
-func TestNeitherAPauseNorAFewSlowReadersCountAsBeingBehind(t *testing.T) {
-	paused := pressures(t, Pipelined, 10_000, func(turn int) time.Duration {
-		if turn == 0 {
-			return time.Minute
-		}
-		return 50 * time.Microsecond
-	})
-	slow := pressures(t, Pipelined, 50, func(int) time.Duration { return time.Second })
-	if paused[Calm] != 10_000 || slow[Calm] != 50 {
-		t.Errorf("after a pause the readers were told %v, and slow ones %v", paused, slow)
+func TestALoopThatWasKeptWaitingCountsThatAgainstItsSockets(t *testing.T) {
+	p := loop{poller: new(poller), loans: map[int]*loan{1: {}, 2: {}}, polledAt: time.Now().Add(-time.Hour)}
+	p.enqueue([]unix.EpollEvent{{Fd: 1, Events: unix.EPOLLIN}})
+	p.polledAt = time.Now().Add(-time.Hour)
+	p.fallAsleep()
+	p.enqueue([]unix.EpollEvent{{Fd: 2, Events: unix.EPOLLIN}})
+	turns := p.lines[0].waiting
+	if kept, slept := time.Since(turns[0].since), time.Since(turns[1].since); kept < time.Hour/2 || slept > time.Hour/4 {
+		t.Errorf("the sockets have waited for %v and %v", kept, slept)
 	}
 }
 
-func TestGuestsWaitOnlyWhileALoopHasABacklog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := &Socket{loops: loneLoop().set}
-		s.AwaitRound(Request, nil)
-		s.loop().guests.release(true)
-		gone := make(chan struct{})
-		close(gone)
-		s.AwaitRound(Request, gone)
-		for range guestsPerRound[Request] + 1 {
-			go s.AwaitRound(Request, nil)
-		}
-		synctest.Wait()
-		first, second := s.loop().guests.release(true), s.loop().guests.release(false)
-		if first != 1 || second != 0 {
-			t.Errorf("two rounds left %d and %d guests waiting", first, second)
-		}
-		s.AwaitRound(Request, nil)
-	})
+func TestASocketTellsHowLongItsCallerWaitedAfterAnAnswer(t *testing.T) {
+	const waits = 100 * time.Millisecond
+	caller, s := connect(t, listen(t.Context(), t))
+	began := time.Now()
+	must.Get(s.Write([]byte("answer")))
+	time.Sleep(waits)
+	must.Get(caller.Write([]byte("x")))
+	must.Get(s.Read(make([]byte, 1)))
+	took := time.Since(began)
+	time.Sleep(waits) // The process is late.
+	if silence, isKnown := s.Silence(); !isKnown || silence < waits/2 || silence > took+waits/2 {
+		t.Errorf("the caller waited for %v to %v, and the socket says %v, %v", waits, took, silence, isKnown)
+	}
 }
 
 func TestNoArrivalRingsTheBellOfALoopThatIsAwake(t *testing.T) {

@@ -57,6 +57,17 @@ func (l *listener) Accept() (net.Conn, error) {
 	return conn, err
 }
 
+// Delay returns how long the sockets of a Listener have lately waited for their loops.
+func Delay(of net.Listener) time.Duration {
+	s := of.(*listener).loops
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.judgedAt) > time.Second { // The loops are asleep.
+		return 0
+	}
+	return s.delay
+}
+
 // set is a listener's loops. The sockets are divided among the first few, and move at their next message.
 type set struct {
 	loops   []*loop
@@ -68,6 +79,9 @@ type set struct {
 	worked             time.Duration
 	load               float64
 	judgedAt, neededAt time.Time
+	// waited sums the waits of the passes since judgedAt, and delay is their recent mean.
+	waited, delay time.Duration
+	passes        int
 }
 
 func (s *set) loopFor(number int) *loop { return s.loops[number%int(s.active.Load())] }
@@ -75,17 +89,20 @@ func (s *set) loopFor(number int) *loop { return s.loops[number%int(s.active.Loa
 // leavesThreads reports that the active loops may keep their processors, since as many are left for all else.
 func (s *set) leavesThreads() bool { return s.threads >= 4 && 2*int(s.active.Load()) <= s.threads }
 
-// notePass takes the time that a pass has taken, and changes the number of active loops when that is due.
-func (s *set) notePass(took time.Duration, now time.Time) {
+// notePass takes the time that a pass has taken, and the longest wait of its sockets.
+// It changes the number of active loops when that is due.
+func (s *set) notePass(took, waited time.Duration, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.waited, s.passes = s.waited+waited, s.passes+1
 	s.worked += min(took, judgeEvery) // The process may have been paused.
 	elapsed := now.Sub(s.judgedAt)
 	if elapsed < judgeEvery {
 		return
 	}
 	s.load = (s.load + float64(s.worked)/float64(elapsed)) / 2
-	s.worked, s.judgedAt = 0, now
+	s.delay = (s.delay + min(s.waited/time.Duration(s.passes), overdueWait)) / 2
+	s.worked, s.waited, s.passes, s.judgedAt = 0, 0, 0, now
 	switch active, enough := int(s.active.Load()), int(s.load/easyLoad)+1; {
 	case s.load > fullLoad*float64(active):
 		s.active.Store(int32(min(active+1, len(s.loops))))

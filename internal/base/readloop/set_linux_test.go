@@ -26,7 +26,7 @@ func TestTheLoopsInUseFollowTheLoad(t *testing.T) {
 		{0.1, time.Second, 3}, {1.2, time.Minute, 3}, {0.9, 3 * time.Second, 2}, {0, 3 * time.Second, 1},
 	} {
 		for end := now.Add(step.lasts); now.Before(end); now = now.Add(Tick) {
-			s.notePass(time.Duration(float64(Tick)*min(step.load, float64(s.active.Load()))), now)
+			s.notePass(time.Duration(float64(Tick)*min(step.load, float64(s.active.Load()))), 0, now)
 		}
 		if got := s.active.Load(); got != step.want {
 			t.Fatalf("after %+v there are %d loops", step, got)
@@ -57,7 +57,7 @@ func TestALoanMovesBetweenLoopsAndLosesNoByte(t *testing.T) {
 		text string
 	}
 	reads := make(chan read, 1)
-	go s.Lend(Pipelined, func(_ Pressure, by Worker) bool {
+	go s.Lend(Pipelined, func(by Worker) bool {
 		if text, _ := io.ReadAll(s); len(text) > 0 {
 			reads <- read{by, string(text)}
 		}

@@ -9,6 +9,9 @@ type Book[Holder comparable] struct {
 // Held returns what the holder has.
 func (b *Book[Holder]) Held(holder Holder) int { return b.held[holder] }
 
+// Used returns what all have.
+func (b *Book[Holder]) Used() int { return b.used }
+
 // Take gives the holder more, and reports false if that does not fit.
 func (b *Book[Holder]) Take(holder Holder, more, limit int) bool {
 	own := b.held[holder]

@@ -241,7 +241,7 @@ func (c *keptConn) sweep() {
 }
 
 // takeArrived is a readloop.Reader.
-func (c *keptConn) takeArrived(_ readloop.Pressure, worker readloop.Worker) bool {
+func (c *keptConn) takeArrived(worker readloop.Worker) bool {
 	var text []byte
 	var w *Worker
 	if at, onLoop := worker.(interface{ Proxying() *Worker }); onLoop {
@@ -275,8 +275,7 @@ func (c *keptConn) takeArrived(_ readloop.Pressure, worker readloop.Worker) bool
 	case isPartial:
 		return true
 	}
-	// Only the general path lets roots take turns, and leaves a crowded loop its time for the other calls.
-	return len(text) == h.Size+h.Length && !w.loop.HasBacklog() && c.limited.Proven() && !c.limited.MustWait() &&
+	return len(text) == h.Size+h.Length && c.limited.Proven() && !c.limited.MustWait() &&
 		c.proxies.lending.mayLend(c.limited) && c.begin(w, h)
 }
 

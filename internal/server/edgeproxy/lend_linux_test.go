@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/base/readloop"
 	"github.com/rootfence/rootfence/internal/server/port"
+	"github.com/rootfence/rootfence/internal/wire/intake"
 	"github.com/rootfence/rootfence/internal/wire/onloop"
 	"github.com/rootfence/rootfence/test/must"
 )
@@ -22,13 +23,6 @@ import (
 type onlyProxies struct{ *Worker }
 
 func (w onlyProxies) Proxying() *Worker { return w.Worker }
-
-type crowdable struct {
-	readloop.Loop
-	isCrowded *atomic.Bool
-}
-
-func (c crowdable) HasBacklog() bool { return c.isCrowded.Load() }
 
 // lender is a port with one proxy and one agent. The proxy says where it runs, and holds a request for /held.
 type lender struct {
@@ -40,7 +34,6 @@ type lender struct {
 
 	held, released chan struct{}
 	begun, ended   atomic.Int32
-	isCrowded      atomic.Bool
 }
 
 func (l *lender) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -58,12 +51,12 @@ func (l *lender) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func newLender(t *testing.T) *lender {
 	l := &lender{
-		Proxies: &Proxies{life: t.Context(), log: slog.Default()},
+		Proxies: &Proxies{life: t.Context(), log: slog.Default(), door: intake.NewDoor(nil)},
 		stopped: make(chan struct{}), held: make(chan struct{}), released: make(chan struct{}),
 	}
 	l.byService.Store("crm", &proxy{handler: l})
 	newWorker := func(loop readloop.Loop) readloop.Worker {
-		return onlyProxies{l.NewWorker(crowdable{loop, &l.isCrowded})}
+		return onlyProxies{l.NewWorker(loop)}
 	}
 	listener := must.Get(readloop.Listener(t.Context(), must.Get(net.Listen("tcp", "127.0.0.1:0")), newWorker))
 	p := port.New(listener, nil, connlimit.New(connlimit.Limits{
@@ -118,15 +111,5 @@ func TestTheRestOfAHeadThatNetHTTPHasBegunIsNoRequest(t *testing.T) {
 	}
 	if got := l.ask(get("/")); got[:3] != "400" {
 		t.Errorf("a request line among the headers got %q", got)
-	}
-}
-
-func TestALoopWithABacklogLeavesProxiedCallsToTheGeneralPath(t *testing.T) {
-	l := newLender(t)
-	l.isCrowded.Store(true)
-	for range 10 {
-		if got := l.ask(get("/")); got != "200 false" {
-			t.Fatalf("got %q", got)
-		}
 	}
 }

@@ -51,7 +51,7 @@ type Worker struct {
 // NewWorker returns the worker for a loop, whose own Worker must give it out with a method Proxying.
 func (p *Proxies) NewWorker(loop readloop.Loop) *Worker {
 	return &Worker{
-		Forwarder: forwarder.New(loop, p.client, new(forwarder.Counts)),
+		Forwarder: forwarder.New(loop, p.client, p.door, new(forwarder.Counts)),
 		loop:      loop, runners: onloop.Runners{Loop: loop},
 	}
 }
@@ -171,7 +171,7 @@ func (c *loopCall) Serve() {
 			}
 		}
 	}()
-	servePaced(c.proxy.handler, c, c.request)
+	c.conn.proxies.servePaced(c.proxy.handler, c, c.request)
 	c.WriteHeader(http.StatusOK)
 }
 
@@ -250,6 +250,7 @@ func (c *loopCall) Ask(request *apiv1.SinkCall) (*apiv1.SinkAnswer, error) {
 	}
 	b := &c.worker.batch
 	b.Worker, b.Service, b.Key = c.worker, q.sink.Service(), p.config.Keys.APIKey
+	b.Manner = intake.Begun
 	b.Calls = append(b.Calls[:0], intake.Call{Ticket: intake.Ticket{Caller: q, Op: op}, Request: encoded})
 	p.door.Take(b)
 	c.Await(q.answered)

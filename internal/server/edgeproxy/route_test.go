@@ -10,18 +10,28 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/wire/intake"
 )
+
+// hurried is the socket of a caller that never pauses.
+type hurried struct{ net.Conn }
+
+func (hurried) Read([]byte) (int, error)       { return 1, nil }
+func (hurried) Silence() (time.Duration, bool) { return 0, true }
 
 // hangUpForASecond has the caller leave a proxied call on a new connection each millisecond.
 func hangUpForASecond(t *testing.T, caller connlimit.Caller) (refusals int) {
-	pool := connlimit.New(connlimit.Limits{Connections: 8, AnonymousBytes: 1 << 20, FreeStuckCallers: true})
+	pool := connlimit.New(connlimit.Limits{Connections: 8, AnonymousBytes: 1 << 20})
+	proxies := &Proxies{door: intake.NewDoor(nil)}
 	for range 1000 {
 		time.Sleep(time.Millisecond)
 		socket, _ := net.Pipe()
-		conn, reply, ran := pool.Add(socket), httptest.NewRecorder(), false
+		conn, reply, ran := pool.Add(hurried{socket}), httptest.NewRecorder(), false
+		conn.HandOver()
+		_, _ = conn.Read(nil)
 		ctx, hangUp := context.WithCancel(connlimit.NewContext(t.Context(), conn))
 		hangUp()
-		servePaced(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		proxies.servePaced(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 			ran = true
 			conn.Identify(caller)
 		}), reply, httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil))

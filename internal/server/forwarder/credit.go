@@ -3,76 +3,35 @@ package forwarder
 import (
 	"time"
 
-	"github.com/rootfence/rootfence/internal/base/share"
+	"github.com/rootfence/rootfence/internal/base/credit"
+	"github.com/rootfence/rootfence/internal/wire/framing"
+	"github.com/rootfence/rootfence/reason"
 )
 
-const (
-	// An answer is late if its call waited at the leader for longer than lateAfter. That is less than a node lets
-	// work wait before it sheds it, and far less than a caller's timeout.
-	lateAfter = 200 * time.Millisecond
-	// The limit changes once in a period. It begins after lastingPeriods in a row with mostly late answers,
-	// since a stall leaves a backlog that is gone sooner, and refusing that would only bring it back as retries.
-	period, lastingPeriods = 100 * time.Millisecond, 5
-	// A limit is never below leastCredit. It ends when nothing has been refused or late for lapseAfter.
-	leastCredit, lapseAfter = 32, time.Second
-)
+// leastCredit is what a loop may have under way at a leader, however late that is.
+const leastCredit = 32
 
-// credit bounds the weight that one loop has under way at one group's leader, to what that leader answers in time.
-// A leader that keeps up has no bound. The zero value is ready.
-type credit struct {
-	// limit is 0 while there is none.
-	limit int
-	// strainedAt is when a call was last refused, or a period last was late.
-	strainedAt time.Time
-	// latePeriods counts those in a row.
-	latePeriods int
+var errLate = reason.Overloaded.Errorf(
+	"the leader answers this edge's calls too late, and this one was not sent; slow down and try again")
 
-	// These are of the period that began at began. most is the largest weight that was under way.
-	began              time.Time
-	most, timely, late int
-}
-
-// admits reports whether more weight may join what is used. The call's root has own under way at the whole edge.
-func (c *credit) admits(more, own, used int, now time.Time) bool {
-	if c.limit > 0 && now.Sub(c.strainedAt) > lapseAfter && used < c.limit {
-		c.limit = 0
-	}
-	if c.limit > 0 && used > 0 && !share.Fits(1, min(own, used), used, c.limit) {
-		c.strainedAt = now
+// admits reports whether more weight may go to the route's leader. The call's root has own under way at the whole edge.
+func (r *route) admits(more, own int, now time.Time) bool {
+	if !r.limit.Admits(own, r.weight, now) {
 		return false
 	}
-	c.most = max(c.most, used+more)
+	r.limit.Note(r.weight + more)
 	return true
 }
 
-// note takes how long an answered call waited at the leader, and the weight that is still under way.
-func (c *credit) note(waited time.Duration, used int, now time.Time) {
-	if elapsed := now.Sub(c.began); elapsed >= period {
-		if elapsed > lapseAfter {
-			c.latePeriods, c.timely, c.late = 0, 0, 0
-		}
-		c.adjust(now)
-		c.began, c.most, c.timely, c.late = now, used, 0, 0
-	}
-	if waited > lateAfter {
-		c.late++
-	} else {
-		c.timely++
-	}
-}
-
-func (c *credit) adjust(now time.Time) {
-	if c.late <= c.timely {
-		if c.latePeriods = 0; c.limit > 0 {
-			c.limit += c.limit / 8
-		}
+// noteWait takes how long new work waited at its leader. An election and a quick refusal say nothing of the load there.
+func (f *Forwarder) noteWait(s *slot, why reason.Reason, waited time.Duration) {
+	if why != "" && (why != reason.Overloaded || waited <= credit.LateAfter) {
 		return
 	}
-	c.latePeriods++
-	switch c.strainedAt = now; {
-	case c.limit > 0:
-		c.limit = max(c.limit*7/8, leastCredit)
-	case c.latePeriods >= lastingPeriods:
-		c.limit = max(c.most*3/4, leastCredit)
+	r, now := s.route, f.loop.Now()
+	if verdict, hasEnded := r.tally.End(now); hasEnded {
+		r.limit.Judge(verdict == credit.Late, leastCredit, r.weight, now)
+		f.door.NoteVerdict(verdict, now)
 	}
+	r.tally.Add(credit.Of(waited, why == "" && s.Op == framing.Commit && r.IsExternal()))
 }

@@ -17,11 +17,11 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/base/credit"
 	"github.com/rootfence/rootfence/internal/base/readloop"
 	"github.com/rootfence/rootfence/internal/base/timing"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/intake"
-	"github.com/rootfence/rootfence/reason"
 )
 
 const (
@@ -31,9 +31,6 @@ const (
 	// path, which divides its room exactly. Weights are those of framing.Weigh.
 	groupWeight, rootWeight = 1 << 13, 1 << 12
 )
-
-var errLate = reason.Overloaded.Errorf(
-	"the leader answers this edge's calls too late, and this one was not sent; slow down and try again")
 
 // Counts has what became of the calls that forwarders were given. Several may share it.
 type Counts struct {
@@ -45,6 +42,8 @@ type Counts struct {
 type Forwarder struct {
 	loop   readloop.Loop
 	client *client.Client
+	// door hears how the leaders keep up.
+	door   *intake.Door
 	counts *Counts
 	// direct counts the calls that counts still lacks.
 	direct uint64
@@ -67,7 +66,9 @@ type route struct {
 	client.Way
 	// work has the new work, and endings the settlements and checks.
 	work, endings *link
-	credit        credit
+	// tally judges its answers, and limit bounds its new work while those are late.
+	tally credit.Tally
+	limit credit.Limit
 	// weight is that of its open calls.
 	weight int
 	// answeredAt is the pass in which it last had a success, and hintAt the age of the call that was last answered.
@@ -77,9 +78,10 @@ type route struct {
 }
 
 // New returns the forwarder of a loop. The client must be connected to the nodes.
-func New(loop readloop.Loop, c *client.Client, counts *Counts) *Forwarder {
+func New(loop readloop.Loop, c *client.Client, door *intake.Door, counts *Counts) *Forwarder {
 	return &Forwarder{
-		loop: loop, client: c, counts: counts, routes: map[client.Way]*route{}, links: map[linkName]*link{},
+		loop: loop, client: c, door: door, counts: counts,
+		routes: map[client.Way]*route{}, links: map[linkName]*link{},
 	}
 }
 
@@ -93,7 +95,7 @@ func (f *Forwarder) Forward(service, key string, call *intake.Call) {
 	r, weight, isNewWork := f.routeFor(way), framing.Weigh(len(call.Request)), call.IsNewWork()
 	k := r.endings
 	if isNewWork {
-		if k = r.work; !r.credit.admits(weight, call.Earlier(), r.weight, f.loop.Now()) {
+		if k = r.work; !r.admits(weight, call.Earlier(), f.loop.Now()) {
 			f.counts.Refused.Add(1)
 			f.Refuse(&call.Ticket, errLate)
 			return

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/client"
+	"github.com/rootfence/rootfence/internal/base/credit"
 	"github.com/rootfence/rootfence/internal/base/readloop"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/reason"
@@ -171,9 +172,9 @@ func (r *rig) strain(service string, err error) {
 		r.until("no ping is under way", func() bool { return !r.isPinging() })
 		r.now = r.now.Add(by)
 	}
-	step(5 * lateAfter)
-	for i := range lastingPeriods + 2 {
-		step(period)
+	step(5 * credit.LateAfter)
+	for i := range credit.LastingPeriods + 2 {
+		step(credit.Period)
 		held[i].answer(err)
 		r.await(callers[i])
 	}
@@ -214,70 +215,5 @@ func TestOnlyALeaderThatIsLateHasNewWorkRefused(t *testing.T) {
 				t.Errorf("a settlement, or a call for another group, got %q", passing)
 			}
 		})
-	}
-}
-
-// leader answers perPeriod calls in each period, the oldest first.
-type leader struct {
-	credit
-	now   time.Time
-	queue []queued
-	own   map[int]int
-}
-
-type queued struct {
-	root int
-	at   time.Time
-}
-
-const perPeriod, steps = 100, 10
-
-// offer lets some time pass, in which root 0 offers flood calls in each period, and other roots ten between them.
-func (l *leader) offer(flood int, lasts time.Duration) (served, quietRefused int, waited time.Duration) {
-	for end := l.now.Add(lasts); l.now.Before(end); l.now = l.now.Add(period / steps) {
-		for i := range flood/steps + 1 {
-			root := i / (flood / steps) * int(l.now.UnixMilli())
-			if l.admits(1, l.own[root], len(l.queue), l.now) {
-				l.queue, l.own[root] = append(l.queue, queued{root, l.now}), l.own[root]+1
-			} else if root != 0 {
-				quietRefused++
-			}
-		}
-		for range min(perPeriod/steps, len(l.queue)) {
-			served, waited = served+1, l.now.Sub(l.queue[0].at)
-			l.own[l.queue[0].root]--
-			l.queue = l.queue[1:]
-			l.note(waited, len(l.queue), l.now)
-		}
-	}
-	return served, quietRefused, waited
-}
-
-func TestCreditKeepsALeaderBusyAndItsAnswersTimelyAndRefusesTheFloodingRoot(t *testing.T) {
-	l := &leader{now: time.Unix(1, 0), own: map[int]int{}}
-	l.offer(4*perPeriod, 8*time.Second)
-	for range 10 {
-		served, quietRefused, waited := l.offer(4*perPeriod, time.Second)
-		if served < 9*perPeriod || quietRefused > 0 || waited > 2*lateAfter {
-			t.Fatalf("in a second %d calls were served, %d of quiet roots refused, and the last waited for %v",
-				served, quietRefused, waited)
-		}
-	}
-	if l.offer(perPeriod/2, 3*time.Second); l.limit != 0 {
-		t.Errorf("after the flood the limit is still %d", l.limit)
-	}
-}
-
-func TestAStallBringsNoLimit(t *testing.T) {
-	l := &leader{now: time.Unix(1, 0), own: map[int]int{}}
-	l.offer(perPeriod/2, time.Second)
-	for range 3 * perPeriod {
-		l.queue = append(l.queue, queued{at: l.now})
-	}
-	l.now = l.now.Add(time.Second)
-	for range 20 {
-		if l.offer(perPeriod/10, period); l.limit != 0 {
-			t.Fatalf("the limit is %d", l.limit)
-		}
 	}
 }

@@ -238,8 +238,8 @@ func (k *link) conclude(id uint64, answer []byte) {
 	if why == "" {
 		r.answeredAt = now
 	}
-	if waited := now.Sub(s.takenAt) - k.roundTrip; k.purpose == work && s.showsLoad(why, waited) {
-		r.credit.note(waited, r.weight, now)
+	if k.purpose == work {
+		k.noteWait(&s, why, now.Sub(s.takenAt)-k.roundTrip)
 	}
 	k.waits.Add(stepOf(s.Op), now.Sub(s.takenAt))
 	k.answers.Give(&s.Ticket, answer)
@@ -255,19 +255,6 @@ func stepOf(op framing.Op) *timing.Histogram {
 		return &timing.SettleAnswer
 	default:
 		return &timing.AdmitAnswer
-	}
-}
-
-// showsLoad reports that the answer's time tells how well its leader keeps up. A slow upstream, an election and
-// a quick refusal tell nothing.
-func (s *slot) showsLoad(why reason.Reason, waited time.Duration) bool {
-	switch why {
-	case "":
-		return waited <= lateAfter || s.Op != framing.Commit || !s.route.IsExternal()
-	case reason.Overloaded:
-		return waited > lateAfter
-	default:
-		return false
 	}
 }
 

@@ -86,7 +86,9 @@ func newRig(t *testing.T) *rig {
 	r.leader.Store(1)
 	c := must.Get(client.New(t.Context(), client.Config{URLs: []string{r.cluster.Nodes[0].Url}}))
 	r.now = time.Now()
-	r.Forwarder, r.door = New(r, c, new(Counts)), intake.NewDoor(r)
+	r.door = intake.NewDoor(r)
+	// The verdicts go elsewhere, so that only the limits of the leaders refuse.
+	r.Forwarder = New(r, c, intake.NewDoor(nil), new(Counts))
 	t.Cleanup(func() {
 		r.Stop()
 		c.Close()
@@ -127,6 +129,7 @@ func (r *rig) serve(node uint64, w http.ResponseWriter) {
 
 func (r *rig) Now() time.Time { return r.now }
 func (*rig) HasBacklog() bool { return false }
+func (*rig) IsOverdue() bool  { return false }
 func (r *rig) IsBusy() bool   { return r.busy }
 
 func (r *rig) Post(do func()) bool {

@@ -12,7 +12,6 @@ import (
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/connlimit"
-	"github.com/rootfence/rootfence/internal/base/readloop"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
@@ -27,8 +26,6 @@ type rig struct {
 	// overloaded counts those answers.
 	overloaded int
 	last       reason.Reason
-	// pressure is that of each batch that it offers.
-	pressure readloop.Pressure
 }
 
 func newRig() *rig {
@@ -72,7 +69,7 @@ func (r *rig) offer(conn *connlimit.Conn, op framing.Op, root string, n int) int
 		request = &apiv1.CommitRequest{Token: text, Payload: large}
 	}
 	call, before := Call{Ticket: Ticket{Caller: r, Op: op}, Request: must.Get(proto.Marshal(request))}, r.overloaded
-	r.door.Take(&Batch{Conn: conn, Pressure: r.pressure, Calls: slices.Repeat([]Call{call}, n)})
+	r.door.Take(&Batch{Conn: conn, Calls: slices.Repeat([]Call{call}, n)})
 	return n - (r.overloaded - before)
 }
 
@@ -163,25 +160,6 @@ func TestACrowdedProcessTakesOnlyCalmRootsAndSettlements(t *testing.T) {
 			t.Error("the door refuses with few calls under way")
 		}
 	})
-}
-
-func TestCallsThatLayUnreadAreRefusedUnlessTheyEndWork(t *testing.T) {
-	r := newRig()
-	conn := r.proven()
-	r.pressure = readloop.Behind
-	if r.offer(conn, framing.Commit, "one", 3) != 1 || r.offer(conn, framing.Commit, "other", 3) != 1 {
-		t.Error("after a long wait, each root should get one call in")
-	}
-	r.pressure = readloop.Shedding
-	if r.offer(conn, framing.Commit, "calm", 1) != 0 || r.offer(r.connect(), framing.Commit, "new", 1) != 0 {
-		t.Error("an overdue commit got in")
-	}
-	if len(r.held) != 2 {
-		t.Errorf("the backend has %d calls, and only two were not refused", len(r.held))
-	}
-	if r.offer(conn, framing.Settle, "", 2) != 2 || r.offer(conn, framing.Check, "", 2) != 2 {
-		t.Error("an open permit's call was refused")
-	}
 }
 
 func TestACallCannotShowTheDoorOneTokenAndTheDecoderAnother(t *testing.T) {

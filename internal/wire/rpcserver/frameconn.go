@@ -52,8 +52,6 @@ type frameConn struct {
 
 	mu  sync.Mutex
 	out outbox
-	// gathering says that a loop is taking frames, and will send all their refusals with one write.
-	gathering bool
 	// open counts the unanswered calls of every kind. calls has those that came in Call frames.
 	open  int
 	calls map[uint32]*frameCall
@@ -83,7 +81,7 @@ func (c *frameConn) run() {
 		whole, err := c.readBody(a)
 		if whole {
 			kind, tag := framing.KindAndTag(c.header[:])
-			err = c.take(framing.Frame{Kind: kind, Tag: tag, Body: a.body}, &a.batch, readloop.Calm)
+			err = c.take(framing.Frame{Kind: kind, Tag: tag, Body: a.body}, &a.batch)
 		}
 		small := len(a.body) <= smallBody
 		if cap(a.body) <= maxOrdinary {
@@ -152,10 +150,9 @@ func (c *frameConn) noteProgress(midFrame bool) {
 }
 
 // take fails for a frame after which the connection cannot go on.
-func (c *frameConn) take(f framing.Frame, room *intake.Batch, pressure readloop.Pressure) error {
+func (c *frameConn) take(f framing.Frame, room *intake.Batch) error {
 	switch kind, tag := f.Kind, f.Tag; kind {
 	case framing.SinkBatch, framing.SpawnBatch:
-		room.Pressure = pressure
 		return c.takeBatch(f, room)
 	case framing.Key:
 		return c.setKey(f.Body)
@@ -300,9 +297,7 @@ func (c *frameConn) Leader(op framing.Op, group uint32, node uint64) {
 func (c *frameConn) Flush() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.gathering {
-		c.flush()
-	}
+	c.flush()
 }
 
 func (c *frameConn) Gone() bool { return c.life.Err() != nil }

@@ -1,7 +1,6 @@
 package rpcserver
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -164,36 +163,6 @@ func TestNoFrameIsLostOrRepeatedBetweenALoopAndTheGoroutine(t *testing.T) {
 				t.Fatalf("in parts of %d, ping %d got %v (%v)", part, tag, frame, err)
 			}
 		}
-	}
-}
-
-// arrivals is a lent connection, which keeps each write.
-type arrivals struct {
-	net.Conn
-	unread io.Reader
-	writes [][]byte
-}
-
-func (a *arrivals) Read(p []byte) (int, error) { return a.unread.Read(p) }
-
-func (a *arrivals) Write(p []byte) (int, error) {
-	a.writes = append(a.writes, slices.Clone(p))
-	return len(p), nil
-}
-
-func TestALoopRefusesAllThatHasArrivedWithOneWrite(t *testing.T) {
-	const calls = 50
-	frame := framing.Append(nil, framing.SinkBatch, 0, framing.AppendBatched(nil, framing.Commit, 1, nil))
-	conn := &arrivals{unread: io.MultiReader(bytes.NewReader(bytes.Repeat(frame, calls)), endedBy{readloop.ErrDrained})}
-	conn.Conn, _ = net.Pipe()
-	limited := connlimit.New(connlimit.Limits{Connections: 8, AnonymousBytes: 1 << 20}).Add(conn)
-	limited.QueueWrites(time.Minute)
-	c := &frameConn{server: newFrameRig(t).server, conn: conn, limited: limited}
-	if kept := c.takeArrived(readloop.Shedding, nil); !kept || len(conn.writes) != 1 {
-		t.Fatalf("the loop wrote %d times, and kept the loan: %v", len(conn.writes), kept)
-	}
-	if refusals := bytes.Count(conn.writes[0], []byte(reason.Overloaded)); refusals != calls {
-		t.Errorf("%d calls got %d refusals", calls, refusals)
 	}
 }
 

@@ -92,7 +92,7 @@ func serveMirror(t testing.TB, hot bool, held chan func()) *mirror {
 	apiv1.RegisterSinkServer(api, apiv1.UnimplementedSinkServer{})
 	apiv1.RegisterAuthorityServer(api, apiv1.UnimplementedAuthorityServer{})
 	pool := connlimit.New(connlimit.Limits{
-		Connections: 1000, KnownBytes: 1 << 30, AnonymousBytes: 1 << 30, FreeStuckCallers: held != nil,
+		Connections: 1000, KnownBytes: 1 << 30, AnonymousBytes: 1 << 30,
 	})
 	stopped := make(chan struct{})
 	go func() {
@@ -293,10 +293,10 @@ func (m *mirror) hangUpFor(t *testing.T, limit time.Duration, request string) (r
 	return refused
 }
 
-func TestOnlyKnownCallersThatKeepHangingUpGetTheirAddressRefused(t *testing.T) {
+func TestOnlyKnownCallersThatKeepHangingUpGetCallsRefused(t *testing.T) {
 	m, slow := serveMirror(t, true, make(chan func())), "Rootfence-Service: "+tooSlow
 	if m.hangUpFor(t, time.Second, request("Sink/Commit", `{"token":"none"}`, slow)) {
-		t.Error("callers with no credential got their address refused")
+		t.Error("callers with no credential got a call refused")
 	}
 	if !m.hangUpFor(t, time.Minute, request("Sink/Admit", "{}", "Authorization: Bearer k", slow)) {
 		t.Error("no call was refused")

@@ -1,0 +1,144 @@
+package intake
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/rootfence/rootfence/internal/base/connlimit"
+	"github.com/rootfence/rootfence/internal/base/credit"
+	"github.com/rootfence/rootfence/internal/wire/framing"
+	"github.com/rootfence/rootfence/reason"
+)
+
+// This file has the limit of an edge as a whole. It begins when most leaders answer late.
+// One late leader has a limit of its own, in the forwarder. A node's door gets no verdicts.
+
+// leastCredit is what an edge may have under way however late its leaders are, so that a small fleet on a slow machine
+// is never refused.
+const leastCredit = 512
+
+// Work that has begun may pass the limit by about a begunPart.
+const begunPart = 4
+
+// ErrBusy refuses new work that is beyond an edge's limit.
+var ErrBusy = reason.Overloaded.Errorf("this edge has more calls than are answered in time; slow down and try again")
+
+// Manner is how a batch's caller calls, which decides how readily an overloaded edge refuses it.
+type Manner uint8
+
+const (
+	// Pipelined callers have any number of calls under way.
+	Pipelined Manner = iota
+	// Sole is the one call of an HTTP/1.1 connection.
+	Sole
+	// Begun is a call for work that has been admitted: the effect that follows its spawn, or a proxied call's admission.
+	Begun
+)
+
+// admission is guarded by the door's lock, apart from its atomic fields and the drawing of lots.
+type admission struct {
+	limit                   credit.Limit
+	odds                    credit.Odds
+	isLimited, isOverloaded atomic.Bool
+	// Refused counts the calls that have got ErrBusy.
+	Refused atomic.Uint64
+	// firsts is the weight of the calls that found no other of their root under way.
+	firsts int
+	// verdicts and hasBacklog are of the present period.
+	verdicts   credit.Tally
+	hasBacklog bool
+}
+
+// isStrained reports that the edge refuses calls of all roots, or reads them late. It also ends a period that is due,
+// since no verdict may come while every call is refused.
+func (d *Door) isStrained() bool {
+	if !d.isOverloaded.Load() {
+		return false
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.judge(time.Now())
+	return d.isOverloaded.Load()
+}
+
+// NoteVerdict takes one on a leader's answers.
+func (d *Door) NoteVerdict(v credit.Verdict, now time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.verdicts.Add(v)
+	d.judge(now)
+}
+
+// NoteBacklog says that a loop's sockets wait long.
+func (d *Door) NoteBacklog(now time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.hasBacklog = true
+	d.judge(now)
+}
+
+// judge ends a period if that is due. It needs the lock.
+func (d *Door) judge(now time.Time) {
+	verdict, hasEnded := d.verdicts.End(now)
+	if !hasEnded {
+		return
+	}
+	if !d.odds.AreEven() {
+		d.limit.NoteRefusal(now)
+	}
+	d.limit.Judge(verdict == credit.Late, leastCredit, d.used(), now)
+	d.odds.Adjust()
+	d.isLimited.Store(d.limit.Bound() > 0)
+	d.isOverloaded.Store(d.hasBacklog || !d.odds.AreEven())
+	d.hasBacklog = false
+}
+
+// used needs the lock.
+func (d *Door) used() int { return d.roots.Used() + d.unproven.Used() }
+
+// lotsFor returns how many lots the batch's effects must win, or false if all its new work must be refused.
+func (d *Door) lotsFor(batch *Batch) (lots int, ok bool) {
+	switch batch.Manner {
+	case Begun:
+		return 0, true
+	case Sole:
+		return 1, !batch.Conn.ShortensQueue(d.isStrained())
+	default:
+		loop, onLoop := batch.Worker.(Refuser)
+		return 1, !onLoop || !loop.IsOverdue()
+	}
+}
+
+// wins draws one more lot for a spawn, which is wasted if its effect is then refused.
+func (d *Door) wins(op framing.Op, lots int) bool {
+	if lots > 0 && op == framing.Spawn {
+		lots++
+	}
+	return d.odds.Wins(lots)
+}
+
+// withinLimit needs the lock. The call's root has own under way. A root's only call competes only with others like
+// it, so it need not wait until a flood has drained.
+func (d *Door) withinLimit(manner Manner, own int, now time.Time) bool {
+	used := d.firsts
+	if own > 0 {
+		used = d.used()
+	}
+	if manner == Begun {
+		used -= used / begunPart
+	}
+	admitted := d.limit.Admits(own, used, now)
+	if own == 0 {
+		d.odds.Note(admitted)
+	}
+	return admitted
+}
+
+// AdmitsProxied decides on a proxied request before anything is spent on it. Its admission then comes as Begun.
+func (d *Door) AdmitsProxied(conn *connlimit.Conn) bool {
+	if conn.ShortensQueue(d.isStrained()) || !d.odds.Wins(1) {
+		d.Refused.Add(1)
+		return false
+	}
+	return true
+}
