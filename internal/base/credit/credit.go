@@ -13,7 +13,7 @@ import (
 const (
 	// Period is the time between two verdicts, and between two changes of a limit.
 	Period = 100 * time.Millisecond
-	// A limit begins after LastingPeriods late ones in a row. A stall leaves a backlog that is gone sooner, and to
+	// LastingPeriods late ones in a row begin a limit. A stall leaves a backlog that is gone sooner, and to
 	// refuse that would only bring it back as retries.
 	LastingPeriods = 5
 	// A limit ends when nothing has been refused for lapseAfter.

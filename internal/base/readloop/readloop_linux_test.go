@@ -142,7 +142,8 @@ func TestALoopThatWasKeptWaitingCountsThatAgainstItsSockets(t *testing.T) {
 	p.fallAsleep()
 	p.enqueue([]unix.EpollEvent{{Fd: 2, Events: unix.EPOLLIN}})
 	turns := p.lines[0].waiting
-	if kept, slept := time.Since(turns[0].since), time.Since(turns[1].since); kept < time.Hour/2 || slept > time.Hour/4 {
+	kept, slept := time.Since(turns[0].since), time.Since(turns[1].since)
+	if kept < time.Hour/2 || slept > time.Hour/4 {
 		t.Errorf("the sockets have waited for %v and %v", kept, slept)
 	}
 }

@@ -31,7 +31,7 @@ const (
 	Pipelined Manner = iota
 	// Sole is the one call of an HTTP/1.1 connection.
 	Sole
-	// Begun is a call for work that has been admitted: the effect that follows its spawn, or a proxied call's admission.
+	// Begun is for work that has been admitted: the effect that follows its spawn, or a proxied call's admission.
 	Begun
 )
 

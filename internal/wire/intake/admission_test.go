@@ -145,8 +145,8 @@ func TestAnOverloadedEdgeKeepsItsClusterBusyAndTimelyAndRecovers(t *testing.T) {
 func TestWorkThatHasBegunGoesFirstAndSpawnsLastButNoneIsShutOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, effects, spawns := newCluster(), commits(4*perStep), &kind{op: framing.Spawn, perStep: 4 * perStep}
-		begun, settlements := &kind{op: framing.Commit, manner: Begun, perStep: 10}, &kind{op: framing.Settle, perStep: 5}
-		checks := &kind{op: framing.Check, perStep: 5}
+		begun := &kind{op: framing.Commit, manner: Begun, perStep: 10}
+		settlements, checks := &kind{op: framing.Settle, perStep: 5}, &kind{op: framing.Check, perStep: 5}
 		c.overload(spawns, begun, effects, settlements, checks)
 		c.run(3*time.Second, spawns, begun, effects, settlements, checks)
 		if settlements.refused+checks.refused > 0 || begun.refused > begun.served/20 {
