@@ -120,3 +120,23 @@ These trials on real nodes lost none of their confirmed effects. All ran under a
 No trial emptied a real device's cache, so durability rests on the count of flushes. The full disk stopped the node in its store, before its log.
 
 The stand-in for a slow disk delays `io_submit` and `io_getevents` as it did the two syncs, so those cases are as strict as before. The mutant `no-sync` had also lost the twin's sync, which made it easier to catch. It now removes only the log's, as it did before.
+
+## Two ways to end the delay after a kill
+
+Both work as prototypes, and neither is in the product. `go run ./experiments/one-sync -kills 5` kills a process that commits, and times the close of its pipe. These are medians of five kills in ms, with the least and the most, on one core of a busy virtual machine.
+
+| way | a small process | with 1 GiB in use |
+|---|---|---|
+| two goroutines | 11 (7 to 79) | 243 (207 to 271) |
+| AIO | 76 (67 to 80) | 320 (293 to 364) |
+| io_uring | 7 (1 to 8) | 277 (253 to 377) |
+| AIO, and an *heir*: a second process that shares the memory, and so is left to free it (`-heir`) | 7 (0 to 8) | 6 (0 to 7) |
+
+**A wrong guess.** We had taken AIO for the whole delay. Freeing the memory comes before the files too, and cost three times as much for 1 GiB, so release 0.7.0 had that part. The experiment does not ask for huge pages, as a node does, so a node's share is probably smaller.
+
+**io_uring commits as fast as AIO.** For three writers of 4 KiB, its medians were 1,093, 762 and 522 µs against 998, 1,008 and 505, and its p99s 10.4, 4.1 and 2.8 ms against 6.8, 4.4 and 2.4.
+But as far as we know, an exit does not wait for a ring's direct writes. One could then land on a batch that the next run has confirmed, so a start would need a lock that those writes hold. Containers that forbid io_uring would still need AIO, which makes three ways to write a batch.
+
+**The heir is the better one,** since it also hides the memory and leaves the log's path alone. It would hold a lock of its own, for which a start waits.
+It needs assembly for each processor, and does nothing if both are killed, as they are when memory runs out or a whole unit is killed. It also shows as a second node, with the same command line and the same resident memory, and outlives the first.
+That would mislead whatever finds nodes by their command line or unmounts a disk after a kill, as some of our own scripts do. It is the next step if failovers after a crash must be quicker, and needs a whole run of the fault tests.

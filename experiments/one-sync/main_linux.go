@@ -29,6 +29,7 @@ type writer struct {
 	batch             []byte
 	offset            int64
 	queue             uintptr
+	ring              *ring
 	begin, done       chan struct{}
 }
 
@@ -59,6 +60,7 @@ var ways = []struct {
 	}},
 	{"AIO, each write synced", func(w *writer) { w.submit(unix.RWF_DSYNC) }},
 	{"AIO, then both syncs", func(w *writer) { w.submit(0); flush(w.log); flush(w.twin) }},
+	{"io_uring, each write synced", (*writer).writeByRing},
 }
 
 func must[T any](value T, err error) T {
@@ -83,6 +85,11 @@ type request struct {
 }
 
 func (w *writer) submit(flags uint32) {
+	if w.queue == 0 {
+		if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 2, uintptr(unsafe.Pointer(&w.queue)), 0); errno != 0 {
+			log.Fatal("io_setup: ", errno)
+		}
+	}
 	var list [2]*request
 	for i, file := range []int{w.log, w.twin} {
 		list[i] = &request{
@@ -118,9 +125,6 @@ func newWriter(dir string, size int) *writer {
 		flush(*fd)
 		must(0, errors.Join(os.Remove(file.Name()), file.Close()))
 	}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 2, uintptr(unsafe.Pointer(&w.queue)), 0); errno != 0 {
-		log.Fatal("io_setup: ", errno)
-	}
 	go func() {
 		for range w.begin {
 			w.write(w.twin)
@@ -142,7 +146,20 @@ func main() {
 	size := flag.Int("bytes", 4096, "the size of a batch, a power of two from 4096")
 	count := flag.Int("writers", 3, "writers at a time, as nodes that share the disk")
 	turns := flag.Int("turns", 10, "turns for each way")
+	kills := flag.Int("kills", 0, "time this many kills in some ways, and no commits")
+	memory := flag.Int("memory", 0, "the MiB that each killed process has in use")
+	heir := flag.Bool("heir", false, "have a second process share the memory of each killed one")
+	victim := flag.Int("victim", -1, "commit in the way with this number until killed")
 	flag.Parse()
+	if *victim >= 0 {
+		if *heir {
+			startHeir()
+		}
+		commitUntilKilled(newWriter(*dir, *size), *victim, *memory)
+	} else if *kills > 0 {
+		timeKills(*kills)
+		return
+	}
 	writers := make([]*writer, *count)
 	for i := range writers {
 		writers[i] = newWriter(*dir, *size)
