@@ -189,6 +189,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [A Resume that ends nothing](idle-resumes.md)
 - [One spare covers a call until its permit ends](mcp-one-spare-for-each-call.md)
 - [Whose task an MCP server is speaking of](mcp-task-ids.md)
+- [A declared read is believed](declared-reads-are-believed.md)
 - [A relay that the gateway does not know cannot be found](mcp-unknown-relay.md)
 - [Tool servers and logs that misbehave in ordinary ways](mcp-untidy-servers.md)
 - [Input that nearly means something](near-misses.md)

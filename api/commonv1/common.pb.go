@@ -815,9 +815,12 @@ type Declarations struct {
 	// Which upstream these facts are about. They hold only for the permits that were admitted for it.
 	Upstream string `protobuf:"bytes,6,opt,name=upstream,proto3" json:"upstream,omitempty"`
 	// What was declared about earlier upstreams, newest first.
-	Former        []*Declarations `protobuf:"bytes,7,rep,name=former,proto3" json:"former,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Former []*Declarations `protobuf:"bytes,7,rep,name=former,proto3" json:"former,omitempty"`
+	// The cluster sets it when reads_have_no_effects is declared at version 8 or later. That declaration then also
+	// says that a read starts no helper process in a stdio MCP server.
+	ReadsStartNoHelpers bool `protobuf:"varint,9,opt,name=reads_start_no_helpers,json=readsStartNoHelpers,proto3" json:"reads_start_no_helpers,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Declarations) Reset() {
@@ -904,6 +907,13 @@ func (x *Declarations) GetFormer() []*Declarations {
 		return x.Former
 	}
 	return nil
+}
+
+func (x *Declarations) GetReadsStartNoHelpers() bool {
+	if x != nil {
+		return x.ReadsStartNoHelpers
+	}
+	return false
 }
 
 // The first and only answer to one (carrier, service, key), and a row of the ledger.
@@ -1680,7 +1690,7 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"\twould_end\x18\t \x01(\tR\bwouldEnd\x12\x1c\n" +
 	"\n" +
 	"ends_in_ms\x18\n" +
-	" \x01(\x04R\bendsInMs\"\xe5\x02\n" +
+	" \x01(\x04R\bendsInMs\"\x9a\x03\n" +
 	"\fDeclarations\x12%\n" +
 	"\x0efinal_statuses\x18\x01 \x03(\x11R\rfinalStatuses\x121\n" +
 	"\x15reads_have_no_effects\x18\x02 \x01(\bR\x12readsHaveNoEffects\x12,\n" +
@@ -1690,7 +1700,8 @@ const file_rootfence_v1_common_proto_rawDesc = "" +
 	"no_effects\x18\x05 \x03(\tR\tnoEffects\x12(\n" +
 	"\x10not_sent_headers\x18\b \x03(\tR\x0enotSentHeaders\x12\x1a\n" +
 	"\bupstream\x18\x06 \x01(\tR\bupstream\x122\n" +
-	"\x06former\x18\a \x03(\v2\x1a.rootfence.v1.DeclarationsR\x06former\"\xc8\x03\n" +
+	"\x06former\x18\a \x03(\v2\x1a.rootfence.v1.DeclarationsR\x06former\x123\n" +
+	"\x16reads_start_no_helpers\x18\t \x01(\bR\x13readsStartNoHelpers\"\xc8\x03\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x14\n" +

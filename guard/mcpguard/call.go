@@ -190,11 +190,9 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 		talk.attempt = attempt.ID
 		sent := talk.attach(q.forServer(attempt.ID), attempt.Fenced)
 		sent.HoldsRevoke = holdsRevoke(effect, attempt)
-		sent.IsDeclaredRead = effect.Read && attempt.Declarations.GetReadsHaveNoEffects()
 		if q.method == callTool {
 			defer g.starts.begin(q)()
 		}
-		sent.EndedAsRead = func(ctx context.Context) bool { return g.endedAsRead(ctx, effect, attempt) }
 		sent.MayWorkOn = func(reply toolserver.Reply) bool {
 			seen := observe(q.method, reply)
 			whole := guard.Observation{Kind: seen.Kind, Status: seen.Status, Header: seen.Header}
@@ -244,7 +242,7 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 	}
 	agentsKey := effect.Key
 	effect.Key = q.keyOfRound(agentsKey)
-	done, err := g.effects.Do(talk.agentWaits, effect, act)
+	done, err := g.doOrdinaryIfOld(talk.agentWaits, &effect, act)
 	if made.ID != "" {
 		g.known.noteOwner(made, done.GetReceipt())
 	}

@@ -89,11 +89,11 @@ func (v *sinkView) openAttempts(ctx context.Context) (map[string]guard.Attempt, 
 	return v.open, v.err
 }
 
-func (v *sinkView) ListOpen(ctx context.Context) (find func(string) toolserver.Permit, ok bool) {
+func (v *sinkView) ListOpen(ctx context.Context) (find func(string) toolserver.PermitState, ok bool) {
 	for ctx.Err() == nil {
 		if open, err := v.openAttempts(ctx); err == nil {
-			return func(attempt string) toolserver.Permit {
-				return toolserver.Permit{State: permitState(open[attempt]), Root: open[attempt].Root}
+			return func(attempt string) toolserver.PermitState {
+				return permitState(open[attempt])
 			}, true
 		}
 	}

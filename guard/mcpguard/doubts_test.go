@@ -83,7 +83,7 @@ func TestACallThatFailsAfterAFenceCostsNoProcess(t *testing.T) {
 	}
 }
 
-func TestADeclaredReadHasASpare(t *testing.T) {
+func TestADeclaredReadHasNoSpare(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	guardtest.Declare(t, cluster, service, &apiv1.Declarations{ReadsHaveNoEffects: true})
@@ -98,9 +98,8 @@ func TestADeclaredReadHasASpare(t *testing.T) {
 		read := a.start(t.Context(), "prompts/get", fmt.Sprintf(
 			`{"name":"p","arguments":{"say":[%s],"waitForFile":%q},"_meta":{"progressToken":7}}`, progress, goOn))
 		<-read.messages
-		// The declaration ends the read's permit if the gateway is paused, and then only the spare covers a helper.
-		if open := a.OpenPermits(); len(open) != 2 {
-			t.Errorf("%d permits are open, want the read's and its spare", len(open))
+		if open := a.OpenPermits(); len(open) != 1 {
+			t.Errorf("%d permits are open, want only the read's", len(open))
 		}
 		must.Do(t, os.WriteFile(goOn, nil, 0o600))
 		read.finish()

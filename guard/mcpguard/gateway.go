@@ -98,6 +98,10 @@ type Gateway struct {
 	place      *place
 	stopNoting func()
 
+	// watchesHelpers is true of a stdio server, unless its owner has ruled helpers out.
+	watchesHelpers bool
+	warnOfOldReads func()
+
 	listeners *listeners
 	// questions maps the id under which an agent was asked for input to a chan mcpwire.Object.
 	questions sync.Map
@@ -120,6 +124,12 @@ func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 		guard: g, effects: gate.New(g, timeout), timeout: timeout, hosts: config.Hosts,
 		knownSenders: inflight.New(maxKnownSenders), otherSenders: make(chan struct{}, maxOtherSenders),
 	}
+	log := cmp.Or(config.Log, slog.Default())
+	gateway.watchesHelpers = len(config.Command) > 0 && !config.NoHelpers
+	gateway.warnOfOldReads = sync.OnceFunc(func() {
+		log.Warn("reads count as effects, since --reads-have-no-effects was declared before cluster version 8; " +
+			"if they also start no helper process, declare it again with `rootfence service declare`")
+	})
 	gateway.listeners = newListeners(&gateway.known)
 	processes := cmp.Or(max(config.MaxProcesses, 0), DefaultMaxProcesses)
 	if config.SharedProcess {
@@ -128,7 +138,7 @@ func New(ctx context.Context, g *guard.Guard, config Config) (*Gateway, error) {
 	sink := &sinkView{guard: g, place: newPlace(config)}
 	server, err := toolserver.Connect(ctx, toolserver.Config{
 		URL: config.URL, CredentialFile: config.CredentialFile, Command: config.Command, Inherit: config.Inherit,
-		Notes: config.Notes, Audience: gateway.listeners, Sink: sink, Log: cmp.Or(config.Log, slog.Default()),
+		Notes: config.Notes, Audience: gateway.listeners, Sink: sink, Log: log,
 		Processes: processes, Timeout: timeout, NoHelpers: config.NoHelpers, Store: config.Store,
 		NoteSecrets: g.NoteSecrets,
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/guard/internal/gate"
 	"github.com/rootfence/rootfence/guard/mcpguard/internal/toolserver"
@@ -31,18 +32,36 @@ var errNoHelpersCame = errors.New("no helper came, or another permit stands for 
 
 func isHold(attempt guard.Attempt) bool { return attempt.Traits.Outlasts == traits.Helpers }
 
-// holdsRevoke is true of a declared read too, whose helpers could act while the gateway is paused.
+// holdsRevoke is false for a call that is declared to have no effects, which includes that it starts no helper.
 func holdsRevoke(effect guard.Effect, attempt guard.Attempt) bool {
-	return declared.NoEffects(attempt.Declarations, cmp.Or(effect.Call, effect.Operation)) == ""
+	isDeclaredRead := effect.Read && attempt.Declarations.GetReadsStartNoHelpers()
+	return !isDeclaredRead && declared.NoEffects(attempt.Declarations, cmp.Or(effect.Call, effect.Operation)) == ""
 }
 
-// endedAsRead reports that a declaration, and no answer or person, has ended a call's permit. It is true in doubt.
-func (g *Gateway) endedAsRead(ctx context.Context, effect guard.Effect, attempt guard.Attempt) bool {
-	if !effect.Read || attempt.Declarations.GetReadsHaveNoEffects() {
-		return effect.Read
+var errOldDeclaration = errors.New("the declaration about reads says nothing of helpers")
+
+// doOrdinaryIfOld is Do, but runs a read as an ordinary effect if its declaration is from before cluster version 8.
+// The sink would end that read's permit whatever the answer, and its owner never said that it starts no helper.
+// This serves stored data.
+func (g *Gateway) doOrdinaryIfOld(
+	ctx context.Context, effect *guard.Effect, act guard.Func,
+) (*apiv1.CommitResponse, error) {
+	if !effect.Read || !g.watchesHelpers {
+		return g.effects.Do(ctx, *effect, act)
 	}
-	receipt, err := g.guard.LookUp(ctx, effect)
-	return err != nil || receipt.GetOutcome() == ident.Read.String()
+	isOld := false
+	unlessOld := func(ctx context.Context, attempt guard.Attempt, payload []byte) (guard.Result, error) {
+		if isOld = declared.ReadsAreOld(attempt.Declarations); isOld {
+			return guard.Result{}, guard.NotDone(errOldDeclaration)
+		}
+		return act(ctx, attempt, payload)
+	}
+	if done, err := g.effects.Do(ctx, *effect, unlessOld); !isOld {
+		return done, err
+	}
+	g.warnOfOldReads()
+	effect.Read = false
+	return g.effects.Do(ctx, *effect, act)
 }
 
 // watchedHold is one whose work waits for a fence.
@@ -53,7 +72,7 @@ type watchedHold struct {
 
 // Hold implements toolserver.Sink.
 func (v *sinkView) Hold(
-	ctx context.Context, carrierToken string, kind toolserver.HoldKind, while func(toolserver.Held) toolserver.HoldEnd,
+	ctx context.Context, carrierToken string, kind toolserver.HoldKind, while func(toolserver.Fence) toolserver.HoldEnd,
 ) error {
 	effect := guard.Effect{
 		Token: carrierToken, Key: gate.NewKey(), Operation: "helper processes", Call: token.NoCall,
@@ -77,7 +96,7 @@ func (v *sinkView) Hold(
 			return met
 		}
 		defer v.holds.Delete(attempt.ID)
-		switch while(toolserver.Held{Attempt: attempt.ID, Fence: fence, FencedOrSealed: fenced.Done()}) {
+		switch while(fence) {
 		case toolserver.HelpersEnded:
 			return guard.Result{}, nil
 		case toolserver.NoHelpersCame:

@@ -171,6 +171,10 @@ func writeDeclarations(w io.Writer, service *apiv1.Service) error {
 	if !service.External {
 		return nil
 	}
+	if declared.ReadsAreOld(d) {
+		say(w, "A stdio MCP server's reads count as effects until --reads-have-no-effects is declared again, "+
+			"which also says that they start no helper process.")
+	}
 	var offers [][2]any
 	offer := func(missing bool, flag, buys string) {
 		if missing {

@@ -410,25 +410,25 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [A failed read makes a revoke wait for another root's helper](mcp/failed-read-ties-revoke-to-others-helper.md) | open |
-| [Finished jobs' failed reads make the gateway refuse every new carrier's reads](mcp/finished-jobs-failed-reads-block-root.md) | open |
 | [A stdio server's list of tools once did not come](mcp/mcp-listing-hung-once.md) | open |
-| [A read that failed long ago makes a revoke need the gateway](mcp/old-failed-read-holds-revoke.md) | open |
-| [A failed read's helper acted after the acknowledgement](mcp/failed-read-starts-helper.md) | fixed in part |
 | [A revoke locked a rebound carrier out of a stdio server](mcp/mcp-rebound-carrier-locked-out.md) | fixed in part |
 | [A task's id that was given out again showed a sibling's result](mcp/mcp-reused-id-gives-siblings-result.md) | fixed in part |
-| [A helper that starts after a read's error outlasts the revoke](mcp/read-answered-with-error-starts-helper.md) | fixed in part |
 | [The gateway declined a rebound carrier's question](mcp/rebound-tasks-question-is-declined.md) | fixed in part |
 | [A seal cancelled a live root's task](mcp/seal-cancels-waiting-task.md) | fixed in part |
 | [A seal ended a live sibling's server](mcp/seal-ends-live-siblings-server.md) | fixed in part |
+| [A failed read's helper acted after the acknowledgement](mcp/failed-read-starts-helper.md) | assumed |
+| [A late declaration lets a failed read's helper outlast the revoke](mcp/late-declaration-frees-reads-helper.md) | assumed |
 | [Helpers that the gateway did not wait for](mcp/mcp-unseen-helpers.md) | assumed |
+| [A helper that starts after a read's error outlasts the revoke](mcp/read-answered-with-error-starts-helper.md) | assumed |
 | [A server's thread went on after its carrier's stop](mcp/stop-leaves-servers-thread.md) | assumed |
 | [A sealed sub-agent's thread goes on after the stop of its parent](mcp/stop-spares-sealed-childs-thread.md) | assumed |
 | [Unanswered tasks filled a live root](mcp/abandoned-tasks-fill-root.md) | fixed |
 | [A task's question held a suspension](mcp/asking-task-holds-suspension.md) | fixed |
 | [A confirmation made a tool pay after an acknowledged suspension](mcp/confirmation-passes-acknowledged-suspension.md) | fixed |
 | [A process was evicted between two rounds of a call](mcp/eviction-between-rounds-uses-up-key.md) | fixed |
+| [A failed read makes a revoke wait for another root's helper](mcp/failed-read-ties-revoke-to-others-helper.md) | fixed |
 | [Failed reads use up a long-lived root's permits](mcp/failed-reads-fill-gateway.md) | fixed |
+| [Finished jobs' failed reads make the gateway refuse every new carrier's reads](mcp/finished-jobs-failed-reads-block-root.md) | fixed |
 | [A finished rebound carrier held a revoke without end](mcp/finished-rebound-carrier-holds-revoke.md) | fixed |
 | [`--finished-within` ended a running MCP task whose announcement was lost](mcp/finished-within-ends-task-with-lost-answer.md) | fixed |
 | [A gateway that was given another tool server kept the service's declarations](mcp/gateway-upstream-keeps-declarations.md) | fixed |
@@ -436,7 +436,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A service stayed held after `service set` had ended](mcp/hold-outlives-its-command.md) | fixed |
 | [An error with no id on a call's stream ends its permit as refused, while the tool works on](mcp/idless-error-ends-running-call.md) | fixed |
 | [`make independent-check` failed at the MCP gateway](mcp/independent-check-fails-at-the-gateway.md) | fixed |
-| [A late declaration lets a failed read's helper outlast the revoke](mcp/late-declaration-frees-reads-helper.md) | fixed |
 | [A live parent cannot ask about its rebound child's task](mcp/live-parent-loses-rebound-childs-task.md) | fixed |
 | [A tool that had acted was certified as refused](mcp/mcp-acted-but-refused.md) | fixed |
 | [After a short suspension, a carrier's quick MCP calls waited for its longest](mcp/mcp-brief-suspension-stalls-parallel-calls.md) | fixed |
@@ -489,6 +488,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [The helper of a task that nobody asked for acted after the acknowledgement](mcp/mcp-unasked-task-leaves-helper-uncovered.md) | fixed |
 | [Another task with the same id could settle a permit](mcp/mcp-undated-task-settled-by-another.md) | fixed |
 | [A read of a missing file held a revoke](mcp/missing-resource-holds-revoke.md) | fixed |
+| [A read that failed long ago makes a revoke need the gateway](mcp/old-failed-read-holds-revoke.md) | fixed |
 | [An older call's deadline threw away a new call's confirmation](mcp/older-calls-deadline-discards-confirmation.md) | fixed |
 | [One call's end threw away another's confirmation](mcp/parallel-call-discards-confirmation.md) | fixed |
 | [A rebound carrier's task stayed with its first root](mcp/rebound-carriers-task-stays-with-dead-root.md) | fixed |

@@ -28,6 +28,8 @@ func (d *draft) service(name string) *apiv1.Service {
 	return find(d.Map.Services, func(s *apiv1.Service) bool { return s.Name == name && !s.Removed })
 }
 
+func (d *draft) renewsReads() bool { return d.Map.ClusterVersion >= uint32(topology.EighthVersion) }
+
 func (d *draft) addService(add *apiv1.AddServiceRequest) (*apiv1.AuditEvent, error) {
 	name, partitions := add.GetService().GetName(), int(max(add.GetPartitions(), 1))
 	if err := limits.NewService(name); err != nil {
@@ -47,7 +49,11 @@ func (d *draft) addService(add *apiv1.AddServiceRequest) (*apiv1.AuditEvent, err
 	if err != nil {
 		return nil, err
 	}
-	if old := d.service(name); old != nil {
+	old := d.service(name)
+	if d.renewsReads() && !declared.ReadsAreOld(old.GetDeclarations()) {
+		declared.Renew(declarations)
+	}
+	if old != nil {
 		existing, _ := topology.SplitAdded(d.partitionsOf(name))
 		sameMembers := func(a, b *apiv1.Group) bool { return slices.Equal(a.Members, b.Members) }
 		same := old.External == add.Service.External && proto.Equal(old.Declarations, declarations)
@@ -98,6 +104,9 @@ func (d *draft) declare(request *apiv1.DeclareRequest) (*apiv1.AuditEvent, error
 	}
 	proto.Merge(wanted, request.Declarations)
 	declarations, err := declared.For(service.External, wanted)
+	if d.renewsReads() && (request.Declarations.GetReadsHaveNoEffects() || !declared.ReadsAreOld(present)) {
+		declared.Renew(declarations)
+	}
 	if err == nil && present.GetUpstream() != "" {
 		declarations = cmp.Or(declarations, &apiv1.Declarations{})
 		if declarations.Upstream = present.Upstream; request.Add {

@@ -15,6 +15,7 @@ import (
 	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/internal/wire/traits"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/test/must"
 )
 
 func TestSettingsAddUpAndNeverContradictADeclaration(t *testing.T) {
@@ -210,6 +211,30 @@ func TestANewAddressMayBeInAnotherZone(t *testing.T) {
 		moved := &apiv1.Node{Name: d.Map.Nodes[0].Name, Url: "https://h" + zone + ":1", PeerAddress: "h:2", Zone: zone}
 		if _, err := d.setAddress(moved); err != nil || d.Map.Nodes[0].Zone != "far" {
 			t.Errorf("with the zone %q: %v, and %v", zone, err, d.Map.Nodes[0])
+		}
+	}
+}
+
+func TestAnOldDeclarationAboutReadsIsRenewedOnlyByNameAndAtVersionEight(t *testing.T) {
+	state := testState()
+	state.Map.Services = []*apiv1.Service{{Name: "crm", External: true}}
+	reads, other := &apiv1.Declarations{ReadsHaveNoEffects: true}, &apiv1.Declarations{FinishedWithinMs: 1000}
+	for i, step := range []struct {
+		version topology.Version
+		add     *apiv1.Declarations
+		renewed bool
+	}{
+		{topology.SeventhVersion, reads, false},
+		{topology.EighthVersion, other, false},
+		{topology.EighthVersion, &apiv1.Declarations{ReadsStartNoHelpers: true}, false},
+		{topology.EighthVersion, reads, true},
+		{topology.EighthVersion, &apiv1.Declarations{FinalStatuses: []int32{500}}, true},
+	} {
+		state.Map.ClusterVersion = uint32(step.version)
+		d := &draft{ControlState: state}
+		must.Get(d.declare(&apiv1.DeclareRequest{Service: "crm", Add: true, Declarations: step.add}))
+		if got := d.service("crm").Declarations; !got.ReadsHaveNoEffects || got.ReadsStartNoHelpers != step.renewed {
+			t.Errorf("after step %d the declarations are %v", i, got)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/declared"
 	"github.com/rootfence/rootfence/internal/wire/limits"
 	"github.com/rootfence/rootfence/internal/wire/topology"
 )
@@ -206,6 +207,7 @@ func (p *placer) nextAddress(m *machineLoad) string {
 
 func (p *placer) addService(s ServiceDescription, pool []*nodeLoad) {
 	entry, _ := s.Entry() // The description has been checked.
+	declared.Renew(entry.GetDeclarations())
 	p.Map.Services = append(p.Map.Services, entry)
 	p.Secrets.Signing[s.Name] = newKeyList(random(secretSize))
 	for _, node := range pool {

@@ -48,6 +48,6 @@ func forHolder(all *apiv1.Declarations, admit *sink.Op) *apiv1.Declarations {
 		return all
 	}
 	own = proto.CloneOf(own)
-	own.ReadsHaveNoEffects = false
+	own.ReadsHaveNoEffects, own.ReadsStartNoHelpers = false, false
 	return own
 }

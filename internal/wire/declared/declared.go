@@ -120,6 +120,18 @@ func Has(d *apiv1.Declarations, name string) bool {
 // Spell lists the declarations' names for people.
 func Spell(d *apiv1.Declarations) string { return cmp.Or(strings.Join(names(d), ", "), "nothing") }
 
+// ReadsAreOld reports that Reads was declared when that did not yet mean that a read starts no helper process.
+func ReadsAreOld(d *apiv1.Declarations) bool {
+	return d.GetReadsHaveNoEffects() && !d.GetReadsStartNoHelpers()
+}
+
+// Renew notes that the declarations, which may be nil, are made with today's meaning. It needs cluster version 8.
+func Renew(d *apiv1.Declarations) {
+	if d != nil {
+		d.ReadsStartNoHelpers = d.ReadsHaveNoEffects
+	}
+}
+
 // Any reports whether anything is declared.
 func Any(d *apiv1.Declarations) bool { return len(names(d)) > 0 }
 

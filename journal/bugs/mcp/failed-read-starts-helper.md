@@ -1,6 +1,6 @@
 # A failed read's helper acted after the acknowledgement
 
-Status: fixed in part.
+Status: assumed.
 
 A second reader of the gateway's spares found it, and a tester of the connectors reproduced it. Under `--reads-have-no-effects`, a read outlasted `--timeout` and then started a helper, which wrote about 285 times in the 3 s after the revoke was acknowledged.
 
@@ -15,3 +15,5 @@ A second reader of the gateway's spares found it, and a tester of the connectors
 **Still open.** A helper can still be missed [after such an error](read-answered-with-error-starts-helper.md). [A late declaration](late-declaration-frees-reads-helper.md) and [a settled spare](settled-spare-covers-later-read.md) were mended later.
 
 **Test.** test/cases/connectors/failed-read-starts-helper.py.
+
+**Later.** [A declared read is believed](../../declared-reads-are-believed.md) to start no helper, and gets no spare.

@@ -1,6 +1,6 @@
 # A failed read makes a revoke wait for another root's helper
 
-Status: open.
+Status: fixed.
 
 **Found by** a tester of the MCP gateway. Under `--shared-process` and `--reads-have-no-effects`, a root's only request was a read that got -32603. Another root started a helper 5 s later. The first root's revoke was then still pending after 15 s.
 
@@ -12,3 +12,5 @@ Release 0.6.0 does not have it: the revoke is acknowledged.
 To give the helper to that call would be a guess, and a wrong guess is a false acknowledgement.
 
 **Test.** [The case](../../../test/cases/connectors/failed-read-ties-revoke-to-others-helper.py).
+
+**Later.** [A declared read is believed](../../declared-reads-are-believed.md) to start no helper, and gets no spare.

@@ -1,6 +1,6 @@
 # A late declaration lets a failed read's helper outlast the revoke
 
-Status: fixed.
+Status: assumed.
 
 Found by a tester of the gateway's fixes. A read timed out, and the owner then declared `--reads-have-no-effects`. The read's later helper wrote about 290 times in the 3 s after the acknowledgement. Release 0.6.0 does this too.
 
@@ -12,3 +12,5 @@ The same mistake ended the spare of a read that was still under way when a decla
 **Cost.** One more request to the sink for each undeclared read that has failed.
 
 **Test.** test/cases/connectors/late-declaration-frees-reads-helper.py.
+
+**Later.** [A declared read is believed](../../declared-reads-are-believed.md) to start no helper, and gets no spare.

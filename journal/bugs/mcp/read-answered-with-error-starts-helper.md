@@ -1,6 +1,6 @@
 # A helper that starts after a read's error outlasts the revoke
 
-Status: fixed in part.
+Status: assumed.
 
 This remains of [a failed read's bug](failed-read-starts-helper.md). Under `--reads-have-no-effects`, a server answers a read with -32603, works on, and starts a helper. If a rebound sibling keeps the process alive, the helper acts after the acknowledgement.
 
@@ -15,3 +15,5 @@ This remains of [a failed read's bug](failed-read-starts-helper.md). Under `--re
 **Still open.** A helper that starts after that look is missed, if a rebound sibling or a resume keeps the process alive. Only the end of the process would rule that out, and the guide promises that a sibling's failed call does not end it.
 
 **Test.** test/cases/connectors/read-answered-with-error-starts-helper.py. What is open has failed-read-starts-helper-after-revoke.py.
+
+**Later.** [A declared read is believed](../../declared-reads-are-believed.md) to start no helper, and gets no spare.

@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """A declared read is answered with -32603, and the server works on. It starts a helper only after the revoke is
 acknowledged, and that helper must not act. A rebound sibling keeps the process alive. With --control there is none."""
 
@@ -19,8 +19,7 @@ SERVER = helperrig.SERVER.replace(
 
 
 def body(rig):
-    rig.cluster("tools")
-    rig.cli("service", "declare", "tools", "--reads-have-no-effects")
+    helperrig.cluster_with_old_declaration(rig)  # It needs ROOTFENCE_0_7.
     gateway = rig.gateway("--lock-file", rig.path("lock"), "--", sys.executable, rig.save("server.py", SERVER))
     root = rig.root("run")
     if not CONTROL:

@@ -21,8 +21,7 @@ SERVER = helperrig.SERVER.replace('{"tools": {}, ', '{"tools": {}, "resources": 
 
 
 def body(rig):
-    rig.cluster("tools")
-    rig.cli("service", "declare", "tools", "--reads-have-no-effects")
+    helperrig.cluster_with_old_declaration(rig)  # It needs ROOTFENCE_0_7.
     server = [sys.executable, rig.save("server.py", SERVER)]
     gateway = rig.gateway("--lock-file", rig.path("lock"), "--timeout", "2s", "--", *server)
     root = rig.root("run")

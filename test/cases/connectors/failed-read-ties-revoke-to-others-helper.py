@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """At a shared stdio process, a declared read is answered with -32603. Later, another root starts a helper. The revoke of
 the first root must not wait for that helper. With --control the read gets a result."""
 

@@ -1,4 +1,4 @@
-# mark: heavy
+# mark: by-hand
 """In a long-lived root, each of 4,200 jobs makes one declared read, which a stdio server answers with -32603, and then
 finishes. A new job's read of a file that exists must get its answer. With --control the jobs' reads get results."""
 

@@ -1,7 +1,7 @@
-# mark: fixed
+# mark: open
 """A read times out, and the owner then declares --reads-have-no-effects to end its permit. The read later starts a helper,
-which must not act after the revoke is acknowledged. A rebound sibling keeps the process alive.
-With --control the declaration comes before the read."""
+so the declaration is false, and the helper acts after the acknowledgement. A rebound sibling keeps the process alive.
+With --control nothing is declared."""
 
 import sys
 
@@ -20,8 +20,6 @@ SERVER = helperrig.SERVER.replace('{"tools": {}, ', '{"tools": {}, "resources": 
 
 def body(rig):
     rig.cluster("tools")
-    if CONTROL:
-        rig.cli("service", "declare", "tools", "--reads-have-no-effects")
     server = [sys.executable, rig.save("server.py", SERVER)]
     gateway = rig.gateway("--lock-file", rig.path("lock"), "--timeout", "2s", "--", *server)
     root = rig.root("run")

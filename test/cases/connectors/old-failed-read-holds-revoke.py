@@ -1,4 +1,4 @@
-# mark: open
+# mark: fixed
 """Reads are declared to have no effects. A stdio server answers one with -32603, and starts nothing. The gateway is
 killed 10 s later, with no call under way. The revoke must need no person. With --control the read gets a result."""
 

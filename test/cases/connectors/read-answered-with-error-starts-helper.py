@@ -21,8 +21,7 @@ SERVER = helperrig.SERVER.replace(
 
 
 def body(rig):
-    rig.cluster("tools")
-    rig.cli("service", "declare", "tools", "--reads-have-no-effects")
+    helperrig.cluster_with_old_declaration(rig)  # It needs ROOTFENCE_0_7.
     gateway = rig.gateway("--lock-file", rig.path("lock"), "--", sys.executable, rig.save("server.py", SERVER))
     root = rig.root("run")
     sibling = rig.spawn(root, "sibling")

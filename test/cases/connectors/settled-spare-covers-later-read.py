@@ -22,8 +22,7 @@ SERVER = helperrig.SERVER.replace('{"tools": {}, ', '{"tools": {}, "resources": 
 
 def body(rig):
     own = "--own" in sys.argv
-    rig.cluster("tools")
-    rig.cli("service", "declare", "tools", "--reads-have-no-effects")
+    helperrig.cluster_with_old_declaration(rig)  # It needs ROOTFENCE_0_7.
     flags = ["--lock-file", rig.path("lock"), "--timeout", "2s", *([] if own else ["--shared-process"])]
     gateway = rig.gateway(*flags, "--", sys.executable, rig.save("server.py", SERVER))
     reader = Agent(gateway.url, rig.spawn(rig.root("run"), "reader")["token"], "2026-07-28")

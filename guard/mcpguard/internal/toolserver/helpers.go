@@ -48,14 +48,6 @@ const (
 // whose root is full. Each call begins to watch anew, so that a suspension that is over does not count.
 type Fence func() context.Context
 
-// Held is a hold's open permit.
-type Held struct {
-	Attempt string
-	Fence   Fence
-	// FencedOrSealed is closed at a revoke, a stop or any seal.
-	FencedOrSealed <-chan struct{}
-}
-
 // hold is one carrier's permit for a process's helpers.
 type hold struct {
 	// decided is closed once the next two are set.
@@ -118,10 +110,10 @@ func (t *rootProcesses) runHold(
 	awaited context.Context, p *rootProcess, h *hold, carrier ident.Carrier, token string,
 ) {
 	for p.life.Err() == nil && !p.link.broken() {
-		err := t.server.sink.Hold(p.life, token, HasHelpers, func(held Held) HoldEnd {
+		err := t.server.sink.Hold(p.life, token, HasHelpers, func(fence Fence) HoldEnd {
 			h.opened, h.safe = true, true
 			close(h.decided)
-			if !t.outlastFence(held.Fence, p, h) {
+			if !t.outlastFence(fence, p, h) {
 				return HelpersLeft
 			}
 			return HelpersEnded

@@ -31,8 +31,6 @@ type rootProcess struct {
 	shared bool
 	// ownTools means that it has announced a change to its tools.
 	ownTools atomic.Bool
-	// lastingSpares has, for each failedReads, a channel that ends their spare when it is closed.
-	lastingSpares sync.Map
 
 	// The table's lock guards the rest.
 	users    int
@@ -108,8 +106,6 @@ type rootProcesses struct {
 	sharersTokens recent.Map[string]
 	// spares has each *spare by the attempt of its call, until it is released.
 	spares sync.Map
-	// lasting counts the spares that outlast failed reads.
-	lasting lastingSpares
 }
 
 // call starts the root's process if it has none. An agent whose state went with an earlier one is told so first.

@@ -54,16 +54,10 @@ type Sink interface {
 	MayHaveOpenTask(ctx context.Context, agent Agent, session string) bool
 	// Hold runs a function under a permit of the carrier's, or returns why it got none. The function says how
 	// its work has ended.
-	Hold(ctx context.Context, token string, kind HoldKind, while func(Held) HoldEnd) error
+	Hold(ctx context.Context, token string, kind HoldKind, while func(Fence) HoldEnd) error
 	// ListOpen tells the state of each attempt's permit at some time after it was called. It takes up to a second,
 	// and longer while the sink does not answer. ok is false if ctx ends first.
-	ListOpen(ctx context.Context) (find func(attempt string) Permit, ok bool)
-}
-
-// Permit is an attempt's, in a list of the open ones. One that has ended has no Root.
-type Permit struct {
-	State PermitState
-	Root  ident.Root
+	ListOpen(ctx context.Context) (find func(attempt string) PermitState, ok bool)
 }
 
 // PermitState is what a list of the open permits shows of an attempt.

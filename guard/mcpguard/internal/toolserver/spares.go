@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-
-	"github.com/rootfence/rootfence/ident"
 )
 
 // Only the gateway can tell that no helper runs. So wherever helpers may come under a permit that others may end,
@@ -35,7 +33,7 @@ func (t *rootProcesses) takeUnderHold(
 	t.server.workers.Go(func() {
 		defer endLook()
 		held := false
-		refusal := t.server.sink.Hold(ctx, client.Token, MayGetHelpers, func(permit Held) HoldEnd {
+		refusal := t.server.sink.Hold(ctx, client.Token, MayGetHelpers, func(fence Fence) HoldEnd {
 			held = true
 			if p, err = t.take(client, isEffect, true); p == nil {
 				close(taken)
@@ -45,7 +43,7 @@ func (t *rootProcesses) takeUnderHold(
 			p.use(client, true)
 			t.mu.Unlock()
 			close(taken)
-			return t.coverStart(ctx, p, client, permit.Fence, endLook)
+			return t.coverStart(ctx, p, client, fence, endLook)
 		})
 		if !held {
 			err = noSpareError{refusal}
@@ -96,20 +94,15 @@ func (t *rootProcesses) handOver(p *rootProcess, client Client, fenced Fence, is
 type afterlife int
 
 const (
-	// underWay is for a call that the gateway is not done with.
-	underWay afterlife = iota
 	// asTask is for a call that has become a task. AfterTask sees to its helpers.
-	asTask
-	// afterError is for one that got an error after which the tool may work on and start a helper.
-	afterError
-	// unanswered is for one that got no answer.
-	unanswered
+	asTask afterlife = iota + 1
+	// mayWorkOn is for one that got no answer, or an error after which the tool may work on and start a helper.
+	mayWorkOn
 )
 
 // spare is the one for a call. It lasts until that call's permit has ended, or has seen to the helpers itself.
 type spare struct {
-	attempt     string
-	endedAsRead func(context.Context) bool
+	attempt string
 	// staysOpen gets one value, if the server may work on.
 	staysOpen chan afterlife
 	// released is closed once the call's own permit has seen to the helpers, and ended once the spare is settled.
@@ -123,24 +116,21 @@ func (t *rootProcesses) spareBefore(p *rootProcess, client Client, request Reque
 	if !request.HoldsRevoke || t.server.noHelpers {
 		return nil, nil
 	}
-	if request.IsDeclaredRead && !t.lasting.hasRoom(client.Carrier) {
-		return nil, noSpareError{errTooManyFailedReads}
-	}
 	s := &spare{
-		attempt: request.Attempt, endedAsRead: request.EndedAsRead, staysOpen: make(chan afterlife, 1),
+		attempt: request.Attempt, staysOpen: make(chan afterlife, 1),
 		released: make(chan struct{}), ended: make(chan struct{}),
 	}
 	opened := make(chan struct{})
 	var refusal error
 	t.server.workers.Go(func() {
 		defer close(s.ended)
-		refusal = t.server.sink.Hold(p.life, client.Token, BesideACall, func(held Held) HoldEnd {
+		refusal = t.server.sink.Hold(p.life, client.Token, BesideACall, func(fence Fence) HoldEnd {
 			t.spares.Store(s.attempt, s)
 			defer t.spares.Delete(s.attempt)
 			t.beginCall(p, s, client.Carrier)
 			defer t.endCall(p, s)
 			close(opened)
-			return t.outlastCall(p, client, s, held)
+			return t.outlastCall(p, client, s, fence)
 		})
 	})
 	select {
@@ -163,10 +153,8 @@ func (t *rootProcesses) afterCall(
 	case s == nil:
 	case isTask:
 		s.staysOpen <- asTask
-	case err != nil && request.isInDoubt(reply, err):
-		s.staysOpen <- unanswered
 	case request.isInDoubt(reply, err):
-		s.staysOpen <- afterError
+		s.staysOpen <- mayWorkOn
 	default:
 		t.releaseSpare(p.life, s.attempt)
 	}
@@ -182,10 +170,9 @@ func (r Request) isInDoubt(reply Reply, err error) bool {
 }
 
 // outlastCall is a spare's work. The sink lets no person end a spare while its carrier has a call open.
-func (t *rootProcesses) outlastCall(p *rootProcess, client Client, s *spare, held Held) HoldEnd {
+func (t *rootProcesses) outlastCall(p *rootProcess, client Client, s *spare, fence Fence) HoldEnd {
 	var why afterlife
-	fence := held.Fence
-	for listed := make(chan func(string) Permit, 1); ; {
+	for listed := make(chan func(string) PermitState, 1); ; {
 		select {
 		case <-s.released:
 			return NoHelpersCame
@@ -196,19 +183,13 @@ func (t *rootProcesses) outlastCall(p *rootProcess, client Client, s *spare, hel
 				t.endCall(p, s)
 			}
 		case find := <-listed:
-			call, own := find(s.attempt).State, find(held.Attempt)
+			call := find(s.attempt)
 			if call == PermitEnded {
-				if own.State == PermitEnded || why == asTask || !s.endedAsRead(p.life) {
-					return t.handOver(p, client, fence, false)
-				} else if why != underWay {
-					t.endCall(p, s)
-					return t.outlastRead(p, client, held, failedReads{client.Carrier, own.Root, why})
-				}
+				return t.handOver(p, client, fence, false)
 			}
 			// A doubt may last until a person comes, and a fence must not leave its helpers running for so long.
 			// While calls are under way, a subprocess may be only theirs, and they would put off a kill anyway.
-			inDoubt := why == afterError || why == unanswered
-			mayKill := inDoubt && call == PermitAwaited && !p.shared && t.isQuiet(p)
+			mayKill := why == mayWorkOn && call == PermitAwaited && !p.shared && t.isQuiet(p)
 			if mayKill && t.handOver(p, client, fence, false) == HelpersLeft {
 				return HelpersLeft
 			}
@@ -220,48 +201,6 @@ func (t *rootProcesses) outlastCall(p *rootProcess, client Client, s *spare, hel
 			}
 		})
 	}
-}
-
-// failedReads names those for which one spare is enough.
-type failedReads struct {
-	carrier ident.Carrier
-	root    ident.Root
-	how     afterlife
-}
-
-// outlastRead is the work of a spare whose read nobody will ever call finished, so it stays open until a fence.
-// The newest spare takes over from the one before it, which a person may have settled.
-func (t *rootProcesses) outlastRead(p *rootProcess, client Client, held Held, reads failedReads) HoldEnd {
-	replaced := make(chan struct{})
-	if older, found := p.lastingSpares.Swap(reads, replaced); found {
-		close(older.(chan struct{}))
-	}
-	defer p.lastingSpares.CompareAndDelete(reads, replaced)
-	t.lasting.add(client.Carrier, 1)
-	defer t.lasting.add(client.Carrier, -1)
-	hasHelpers := func() bool { return p.life.Err() == nil && p.link.process.command.HasHelpers() }
-	awaited, sealed := held.Fence(), held.FencedOrSealed
-	for awaited.Err() == nil && p.life.Err() == nil {
-		select {
-		case <-replaced:
-			return NoHelpersCame
-		case <-sealed:
-			if sealed = nil; reads.how == afterError && !hasHelpers() {
-				return t.handOver(p, client, held.Fence, false)
-			}
-		case <-awaited.Done():
-		case <-p.life.Done():
-		}
-	}
-	sawHelpers := hasHelpers()
-	if reads.how == unanswered {
-		// The server may still be at the read, and only its end proves that no helper can come.
-		if !p.shared && p.life.Err() == nil {
-			t.kill(p)
-		}
-		<-p.life.Done()
-	}
-	return t.handOver(p, client, held.Fence, sawHelpers)
 }
 
 func (t *rootProcesses) isQuiet(p *rootProcess) bool {
