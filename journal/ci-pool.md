@@ -67,7 +67,7 @@ These were run through the pool, a few at a time, on 22 crowded cores with `GOMA
 
 ## What is left
 
-Four tests still [try again after a stall](bugs/tests/second-tries-needed-no-stall.md). The summary counts those tries, and they can go once runs show none.
+Four tests still [tried again after a stall](bugs/tests/second-tries-needed-no-stall.md). Three whole runs counted no such try, so the second tries and their meter were removed.
 
 ## The first whole run
 

@@ -15,10 +15,8 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/local"
-	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/must"
-	"github.com/rootfence/rootfence/test/stall"
 )
 
 func TestObserveModePassesOnlyAllowedCalls(t *testing.T) {
@@ -82,7 +80,6 @@ func TestObserveModeKeepsWhatAnS3ClientHasSigned(t *testing.T) {
 
 func TestTheEndOfObserveModeBreaksOffAnUpload(t *testing.T) {
 	t.Parallel()
-	stalls := stall.Start(t)
 	began, ended := make(chan struct{}), make(chan error, 1)
 	r := newRig(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPut {
@@ -94,34 +91,18 @@ func TestTheEndOfObserveModeBreaksOffAnUpload(t *testing.T) {
 	r.observe(t)
 	request{line: "GET /"}.send(t, r.proxies[0], "")
 	upload := request{line: "PUT /files/1", body: strings.Repeat("x", 100_000) + "."}.text()
-	var conn net.Conn
-	send := func() error {
-		attempt, answered := must.Get(net.Dial("tcp", strings.TrimPrefix(r.proxies[0], "http://"))), make(chan error, 1)
-		t.Cleanup(func() { attempt.Close() })
-		conn = attempt
-		must.Do(t, attempt.SetReadDeadline(time.Now().Add(time.Minute)))
-		if _, err := io.WriteString(attempt, strings.TrimSuffix(upload, ".")); err != nil {
-			return err
-		}
-		go func() {
-			status, err := bufio.NewReader(attempt).ReadString('\n')
-			answered <- errors.Join(fmt.Errorf("the upload did not reach the API, and got %q", status), err)
-		}()
-		select {
-		case <-began:
-			return nil
-		case err := <-answered:
-			return err
-		}
-	}
-	// A proxy whose lease has lapsed in a stall refuses the upload for now.
-	first := time.Now()
-	if err := send(); err != nil {
-		if !stalls.Since(first) {
-			t.Fatalf("the machine did not stall, and yet: %v", err)
-		}
-		stall.CountRerun(t)
-		localtest.Eventually(t, send)
+	conn, answered := must.Get(net.Dial("tcp", strings.TrimPrefix(r.proxies[0], "http://"))), make(chan error, 1)
+	defer conn.Close()
+	must.Do(t, conn.SetReadDeadline(time.Now().Add(time.Minute)))
+	must.Get(io.WriteString(conn, strings.TrimSuffix(upload, ".")))
+	go func() {
+		status, err := bufio.NewReader(conn).ReadString('\n')
+		answered <- errors.Join(fmt.Errorf("the upload did not reach the API, and got %q", status), err)
+	}()
+	select {
+	case <-began:
+	case err := <-answered:
+		t.Fatal(err)
 	}
 	r.endObserving(t)
 	must.Get(io.WriteString(conn, "."))

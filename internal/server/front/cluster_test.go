@@ -5,10 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"os"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -21,7 +19,6 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
 	"github.com/rootfence/rootfence/reason"
-	"github.com/rootfence/rootfence/test/stall"
 )
 
 const manifestLimit = 1200
@@ -39,21 +36,17 @@ type user struct {
 	asJSON  bool
 	// life ends with the test, or with its patience. ctx is life with the key.
 	life, ctx context.Context
-	stalls    *stall.Meter
-	// unsure gets each method that was repeated after an attempt that may have taken effect.
-	unsure sync.Map
 
 	admin                 apiv1.ClusterClient
 	authority             apiv1.AuthorityClient
 	tickets, mail, custom apiv1.SinkClient
 }
 
-func newUser(t *testing.T, cluster *local.Cluster, stalls *stall.Meter, asJSON bool) *user {
+func newUser(t *testing.T, cluster *local.Cluster, asJSON bool) *user {
 	// A context's deadline would be sent with each call, and shorten its waits.
 	life, giveUp := context.WithCancel(t.Context())
 	time.AfterFunc(patience, giveUp)
 	u := &user{T: t, cluster: cluster, asJSON: asJSON, life: life, ctx: withKey(life, cluster.File.OperatorKey)}
-	u.stalls = stalls
 	authority := u.dial("")
 	u.admin, u.authority = apiv1.NewClusterClient(authority), apiv1.NewAuthorityClient(authority)
 	u.tickets, u.mail, u.custom = apiv1.NewSinkClient(u.dial("tickets")), apiv1.NewSinkClient(u.dial("mail")),
@@ -72,9 +65,7 @@ func (u *user) url(service string) string {
 	})].URL
 }
 
-func (u *user) dial(service string) patient {
-	return patient{wire: dial(u, u.url(service), u.asJSON), user: u}
-}
+func (u *user) dial(service string) wire { return dial(u, u.url(service), u.asJSON) }
 
 // name returns a name that no other test on the cluster uses.
 func (u *user) name(short string) string {
@@ -143,7 +134,6 @@ func (u *user) acceptances(root string) (all []*apiv1.Receipt, pages int) {
 
 func TestOnRealProcesses(t *testing.T) {
 	t.Parallel()
-	stalls := stall.Start(t)
 	cluster := localtest.Start(t, local.Spec{
 		Services: services, Shards: 2, Partitions: 2, ManifestLimit: manifestLimit,
 	})
@@ -172,29 +162,22 @@ func TestOnRealProcesses(t *testing.T) {
 		for protocol, asJSON := range map[string]bool{"JSON": true, "gRPC": false} {
 			began := time.Now()
 			ok := t.Run(scenario.name+"/"+protocol, func(t *testing.T) {
-				scenario.run(newUser(t, cluster, stalls, asJSON))
+				scenario.run(newUser(t, cluster, asJSON))
 			})
 			if !ok && time.Since(began) > deadline {
 				t.Fatal("the other scenarios are left out, since each might wait as long")
 			}
 		}
 	}
-	t.Run("curl", func(t *testing.T) { asCurl(newUser(t, cluster, stalls, true)) })
-	t.Run("a stream of spawns", func(t *testing.T) { streamOfSpawns(newUser(t, cluster, stalls, false)) })
+	t.Run("curl", func(t *testing.T) { asCurl(newUser(t, cluster, true)) })
+	t.Run("a stream of spawns", func(t *testing.T) { streamOfSpawns(newUser(t, cluster, false)) })
 }
 
 // asCurl holds the spelling of the JSON, which generated types would hide.
 func asCurl(u *user) {
-	var unsure bool
 	call := func(service, method, body string, wantReason reason.Reason) (reply map[string]any) {
 		u.Helper()
-		var header http.Header
-		var text []byte
-		var err error
-		unsure = u.insist(u.ctx, func() reason.Reason {
-			header, text, err = post(u.ctx, u.url(service)+"/rootfence.v1."+method, []byte(body))
-			return reason.Reason(header.Get(reason.Header))
-		})
+		header, text, err := post(u.ctx, u.url(service)+"/rootfence.v1."+method, []byte(body))
 		if err != nil || json.Unmarshal(text, &reply) != nil || header.Get(reason.Header) != string(wantReason) {
 			u.Fatalf("%s answered %s with the reason %q (%v)", method, text, header.Get(reason.Header), err)
 		}
@@ -209,7 +192,7 @@ func asCurl(u *user) {
 	effect := fmt.Sprintf(`{"token": %q, "key": "k", "payload": "aGk="}`,
 		spawned["carriers"].([]any)[0].(map[string]any)["token"])
 	first := call("tickets", "Sink/Commit", effect, "")
-	if replayed, spelt := first["replayed"].(bool); !spelt || replayed && !unsure {
+	if replayed, spelt := first["replayed"].(bool); !spelt || replayed {
 		u.Errorf("replayed is %v", first["replayed"])
 	}
 	equal(u, "outcome", first["receipt"].(map[string]any)["outcome"], "committed")
@@ -228,11 +211,10 @@ func asCurl(u *user) {
 
 func TestANodeWithSeveralServicesNeverGuesses(t *testing.T) {
 	t.Parallel()
-	stalls := stall.Start(t)
 	cluster := localtest.Start(t, local.Spec{Services: services, Colocate: true})
 	for protocol, asJSON := range map[string]bool{"JSON": true, "gRPC": false} {
 		t.Run(protocol, func(t *testing.T) {
-			u := newUser(t, cluster, stalls, asJSON)
+			u := newUser(t, cluster, asJSON)
 			root := u.create("root", "a", "tickets", "mail", "custom")
 			both := &apiv1.CommitRequest{Token: u.child(root.Token, "both", "tickets", "mail").Token, Key: "k"}
 			got(u.tickets.Commit(u.ctx, both)).fails(t, reason.Invalid, rpc.ServiceHeader)
@@ -257,12 +239,11 @@ func TestANodeWithSeveralServicesNeverGuesses(t *testing.T) {
 // The caller never retries, unless the whole machine has stalled under its call.
 func TestCallsOutlastAPausedLeader(t *testing.T) {
 	t.Parallel()
-	stalls := stall.Start(t)
 	cluster := localtest.Start(t, local.Spec{Services: services, Colocate: true, Shards: 2})
-	u, nodes := newUser(t, cluster, stalls, true), cluster.File.Nodes
+	u, nodes := newUser(t, cluster, true), cluster.File.Nodes
 	for i, paused := range nodes {
 		next := dial(t, nodes[(i+1)%len(nodes)].URL, true)
-		u.authority = apiv1.NewAuthorityClient(patient{wire: next, user: u})
+		u.authority = apiv1.NewAuthorityClient(next)
 		var roots []*apiv1.RootGrant
 		for _, short := range numbered(paused.Name, 8) {
 			roots = append(roots, u.create(short, paused.Name, "tickets"))

@@ -85,7 +85,7 @@ func badInput(u *user) {
 	// What was refused used up neither a key nor the manifest's last place, and the limits themselves are allowed.
 	last := u.child(f.root.Token, strings.Repeat("n", limits.CarrierName), "tickets")
 	u.commit(u.tickets, last.Token, strings.Repeat("k", limits.Key), strings.Repeat("p", limits.Payload)).ok(u)
-	equal(u, "new", u.isNew(u.commit(u.tickets, f.wide.Token, "k", "").ok(u)), true)
+	equal(u, "replayed", u.commit(u.tickets, f.wide.Token, "k", "").ok(u).Replayed, false)
 }
 
 func badTokens(u *user, f *fixture) {
@@ -226,13 +226,9 @@ func roles(u *user) {
 		{read, emptyCall(u.authority.ListCarriers)}, {read, emptyCall(u.authority.ListPermits)},
 		{custom, emptyCall(u.custom.CheckPermit)}, {custom, emptyCall(u.custom.Settle)},
 		{custom, emptyCall(u.custom.ListPermits)},
-		{custom, func(ctx context.Context) (err error) {
+		{custom, func(ctx context.Context) error {
 			batch := &apiv1.SinkBatch{Calls: []*apiv1.SinkCall{{Settle: &apiv1.SettleRequest{}}}}
-			u.insist(ctx, func() reason.Reason {
-				err = reason.FromProto(exchange(ctx, u, u.custom, batch)[0].Error)
-				return reason.Of(err)
-			})
-			return err
+			return reason.FromProto(exchange(ctx, u, u.custom, batch)[0].Error)
 		}},
 		{custom, func(ctx context.Context) error {
 			return got(u.custom.Admit(ctx, &apiv1.AdmitRequest{Token: strings.Repeat("t", token.MaxLen+1)})).err

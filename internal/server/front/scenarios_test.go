@@ -31,7 +31,7 @@ func lifeOfARoot(u *user) {
 
 	first := u.commit(u.tickets, children[0].Token, "key", "one").ok(u)
 	r := first.Receipt
-	if !u.isNew(first) || r.Root != root.Root || r.Epoch != 1 || r.Carrier != children[0].Id || r.Key != "key" ||
+	if first.Replayed || r.Root != root.Root || r.Epoch != 1 || r.Carrier != children[0].Id || r.Key != "key" ||
 		r.Outcome != "committed" {
 		u.Errorf("the first answer is %v", first)
 	}
@@ -75,7 +75,7 @@ func embeddedUpstream(u *user) {
 	carrier := u.child(u.create("root", "a", "mail").Token, "c", "mail")
 	first := u.commit(u.mail, carrier.Token, "k", "hello").ok(u)
 	replay := u.commit(u.mail, carrier.Token, "k", "hello").ok(u)
-	if !u.isNew(first) || first.Receipt.Outcome != "committed" || first.Receipt.AttemptId == "" || !replay.Replayed ||
+	if first.Replayed || first.Receipt.Outcome != "committed" || first.Receipt.AttemptId == "" || !replay.Replayed ||
 		!proto.Equal(replay.Receipt, first.Receipt) {
 		u.Errorf("the answers are %v and %v", first, replay)
 	}
@@ -201,7 +201,6 @@ func requestIDs(u *user) {
 	for range 2 {
 		u.revoke(&apiv1.RevokeRequest{Roots: epochs(1, b), RequestId: u.name("exact")}).ok(u)
 	}
-	u.unsure.Delete(apiv1.Authority_Revoke_FullMethodName) // No earlier revoke can have cut the third epoch.
 	for _, used := range []string{"exact", "newest", "by-labels"} {
 		u.revoke(&apiv1.RevokeRequest{Roots: epochs(3, a), RequestId: u.name(used)}).fails(u, reason.KeyReused)
 	}
@@ -217,10 +216,7 @@ func requestIDs(u *user) {
 	}
 	got(0, suspend(a, 3)).fails(u, reason.KeyReused)
 	got(0, suspend(a, 0)).fails(u, reason.KeyReused)
-	// Exact epochs are cut all the same if the id's shard is slow, and the caller then hears OUTCOME_UNKNOWN.
-	if !u.wasUnsureOf(apiv1.Authority_Revoke_FullMethodName) {
-		equal(u, "the state after reused ids", u.state(a, 3), "live")
-	}
+	equal(u, "the state after reused ids", u.state(a, 3), "live")
 	u.revoke(&apiv1.RevokeRequest{Roots: epochs(3, a), RequestId: u.name("free")}).ok(u)
 }
 
@@ -234,7 +230,7 @@ func (u *user) createMany(n int) []string {
 			for _, name := range part {
 				request := &apiv1.CreateRootRequest{Root: name, Services: []string{"tickets"}, Labels: u.labels("many")}
 				_, err := u.authority.CreateRoot(u.ctx, request)
-				// These calls are a load of their own, so one may wait for longer than a node lets it without a stall.
+				// These calls are a load of their own, so one may wait for longer than a node lets it.
 				for failures := 1; reason.Of(err) == reason.Overloaded && backoff.Wait(u.ctx, failures); failures++ {
 					_, err = u.authority.CreateRoot(u.ctx, request)
 				}
@@ -336,7 +332,7 @@ func rebinding(u *user) {
 // KEY_REUSED says that nothing has changed, so no block may stand after it.
 func blockRacesForItsID(u *user) {
 	// A repeat's KEY_REUSED would not speak for the attempt before it.
-	once := apiv1.NewAuthorityClient(u.dial("").wire)
+	once := apiv1.NewAuthorityClient(u.dial(""))
 	for i := range 20 {
 		id := u.name(fmt.Sprint("ticket-", i))
 		labels := map[string]string{"owner": id}
@@ -401,22 +397,15 @@ func streamOfSpawns(u *user) {
 		batch.Calls = append(batch.Calls, &apiv1.SpawnCall{Id: uint64(id), Request: request})
 	}
 	batch.Calls[forged].Request.Token = "forged"
-	answers, left := map[uint64]*apiv1.SpawnAnswer{}, batch.Calls
-	u.insist(u.Context(), func() (why reason.Reason) {
-		stream := got(u.authority.SpawnStream(u.Context())).ok(u)
-		got(0, errors.Join(stream.Send(&apiv1.SpawnBatch{Calls: left}), stream.CloseSend())).ok(u)
-		left = nil
-		for reply, err := stream.Recv(); !errors.Is(err, io.EOF); reply, err = stream.Recv() {
-			for _, answer := range got(reply, err).ok(u).Answers {
-				if r := reason.Reason(answer.Error.GetReason()); asksForRetry(r) {
-					why, left = r, append(left, batch.Calls[answer.Id])
-				} else {
-					answers[answer.Id] = answer
-				}
+	stream, answers := got(u.authority.SpawnStream(u.Context())).ok(u), map[uint64]*apiv1.SpawnAnswer{}
+	got(0, errors.Join(stream.Send(batch), stream.CloseSend())).ok(u)
+	for reply, err := stream.Recv(); !errors.Is(err, io.EOF); reply, err = stream.Recv() {
+		for _, answer := range got(reply, err).ok(u).Answers {
+			if r := reason.Reason(answer.Error.GetReason()); !r.Temporary() && !r.Uncertain() {
+				answers[answer.Id] = answer
 			}
 		}
-		return why
-	})
+	}
 	if len(answers) != calls {
 		u.Fatalf("%d calls got %d lasting answers", calls, len(answers))
 	}

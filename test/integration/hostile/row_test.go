@@ -21,7 +21,6 @@ import (
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/test/fleet"
 	"github.com/rootfence/rootfence/test/must"
-	"github.com/rootfence/rootfence/test/stall"
 )
 
 // These are the lengths of faults.
@@ -53,17 +52,9 @@ type stage struct {
 }
 
 // run returns the violations in the adapter's rows.
-func run(t *testing.T, a *adapter, endings ...ending) (found []violation) {
-	stalls, plays := stall.Start(t), 0
-	delayed := lastingDelays(t, endings, stalls.During, func(endings []ending) []*record {
-		if plays++; plays > 1 {
-			stall.CountRerun(t)
-		}
-		records, secrets := playRows(t, a, endings)
-		found = append(found, judge(records, a, secrets)...)
-		return records
-	})
-	return append(found, delayed...)
+func run(t *testing.T, a *adapter, endings ...ending) []violation {
+	records, secrets := playRows(t, a, endings)
+	return append(judge(records, a, secrets), delays(records)...)
 }
 
 // playRows plays the adapter's rows side by side, on a new stage.

@@ -16,7 +16,6 @@ import (
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/test/must"
-	"github.com/rootfence/rootfence/test/stall"
 )
 
 // Run runs each case on a cluster of its own.
@@ -135,38 +134,18 @@ func killedAfterItsEffect(w *world) {
 }
 
 // slowButAlive has a rival want the key for three times the silence that would cost the holder its permit.
-// A stall of the machine is such a silence too, so a holder that loses its key in a stall is given another.
 func slowButAlive(w *world) {
-	stalls := stall.Start(w.t)
-	holder, rival := w.agent(), w.resolver()
-	keys, kept := []string{"k1", "k2", "k3", "k4"}, false
-	for i := 0; i < len(keys) && !kept; i++ {
-		effect, rivalActed, began := w.guarded(keys[i]), false, time.Now()
-		finish := w.upstream.catch(holder, effect, "/before")
-		for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-			got := rival.begin(effect)()
-			if got.Kind == "final" {
-				w.t.Fatalf("the rival got %+v", got)
-			}
-			rivalActed = rivalActed || got.Reason == ""
+	holder, rival, effect := w.agent(), w.resolver(), w.guarded("k")
+	finish := w.upstream.catch(holder, effect, "/before")
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if got := rival.begin(effect)(); got.Kind == "final" || got.Reason == "" {
+			w.t.Fatalf("the rival got %+v", got)
 		}
-		got := finish()
-		if kept = got.told() == "committed"; kept && rivalActed {
-			w.t.Fatalf("the rival got a receipt, and then the holder got %+v", got)
-		}
-		if !kept {
-			if !stalls.Since(began) {
-				w.t.Fatalf("the machine did not stall, and the holder got %+v", got)
-			}
-			stall.CountRerun(w.t)
-			w.t.Logf("the holder has lost %s: %s", keys[i], w.expect(got, "UNAVAILABLE").Message)
-			w.expect(rival.decide(effect), "committed")
-		}
-		w.expectKeys("the upstream", w.upstream.effects(), keys[:i+1]...)
 	}
-	if !kept {
-		w.t.Error("the holder has lost every key")
+	if got := finish(); got.told() != "committed" {
+		w.t.Fatalf("the holder got %+v", got)
 	}
+	w.expectKeys("the upstream", w.upstream.effects(), "k")
 }
 
 func revokeRacesLoad(w *world) {
