@@ -24,4 +24,4 @@ A map from below version 5 still cannot, so automatic repair is off under it, as
 **Tests.** Five cases, one Temporal test and ten small tests only ran older programs beside new ones, or only checked that a feature was refused below its version. They are gone.
 Twenty-one cases upgraded 0.6.0's or 0.5.0's data one node at a time. They now stop, adopt and start the cluster, and assert what they did before.
 
-**Left.** The record of upstream secrets (`guard/internal/outbound`), the SDKs' second try of a renewal, and the greeting between replicas still have branches for older programs.
+**Left.** The greeting between replicas keeps its forms from below version 7. A cluster that was just adopted still speaks them, and they tell a node that a member needs `adopt`.

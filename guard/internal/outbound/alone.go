@@ -21,7 +21,6 @@ func (k *Keeper) recordAsWitness() Witnesses {
 		note, salt, f := k.register.note, k.register.servedSalt, k.current.file
 		known := slices.Concat(k.inUse(f), f.public(), k.register.pinned,
 			k.recordable(f.marked, k.formerValues, k.heardValues))
-		version := k.register.version
 		k.mu.Unlock()
 		if salt == nil {
 			return nil, nil // The cluster records nothing.
@@ -29,7 +28,7 @@ func (k *Keeper) recordAsWitness() Witnesses {
 		if !bytes.Equal(salt, hashes.salt) {
 			hashes = register{salt: salt}
 		}
-		request := hashes.request(nil, nil, known, version)
+		request := hashes.request(nil, nil, known)
 		request.OnlyConfirm = true
 		for failures := 1; ; failures++ {
 			switch answer, err := note(ctx, request); {

@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // standIn is recorded for a credential that has nothing else to record, such as one with a short unmarked header.
@@ -18,7 +17,7 @@ var standIn = entry{"Rootfence-Stand-In", "rootfencestandinforasecret", unmarked
 func (k *Keeper) recordIsEmpty() bool {
 	k.mu.Lock()
 	r := &k.register
-	note, salt, mayBeEmpty := r.note, r.servedSalt, r.version >= topology.SeventhVersion && len(r.pinned) == 0
+	note, salt, mayBeEmpty := r.note, r.servedSalt, len(r.pinned) == 0
 	k.mu.Unlock()
 	if !mayBeEmpty || salt == nil {
 		return false

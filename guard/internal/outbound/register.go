@@ -11,7 +11,6 @@ import (
 
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/wire/limits"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -47,7 +46,7 @@ type standing int
 const (
 	// unasked is also the standing of a keeper whose cluster has not answered yet.
 	unasked standing = iota
-	// unkept means that the cluster records nothing, as before version 6.
+	// unkept means that the sink records nothing.
 	unkept
 	lacking
 	// full means that the record has no room for a secret that the keeper wants to send.
@@ -69,8 +68,7 @@ type register struct {
 	pinned []entry
 	// lent has the secrets that a question about a permit waits to send. The next comparison records them.
 	lent []entry
-	// version is the cluster's, or 0 before version 7. hasTokens says that the record has OAuth tokens.
-	version   topology.Version
+	// hasTokens says that the record has OAuth tokens.
 	hasTokens bool
 	// siblingsHaveTokens says that another service's record has some.
 	siblingsHaveTokens bool
@@ -129,11 +127,9 @@ func (k *Keeper) doubtWith(f file) error {
 	return nil
 }
 
-// records is false for what is not masked once it is replaced. Before cluster version 7 it is also false for what
-// running proxies of release 0.6.0 do not offer, and would take for a secret that they lack.
+// records is false for what is not masked once it is replaced.
 func (k *Keeper) records(e entry) bool {
-	return (len(e.text()) >= minSecret && e.kind != public || e.isShortSecret()) &&
-		(!e.isNewToRecord() || k.register.version >= topology.SeventhVersion)
+	return len(e.text()) >= minSecret && e.kind != public || e.isShortSecret()
 }
 
 func (e entry) isNewToRecord() bool { return e.isHeaderInDoubt() || e.isShortSecret() }
@@ -180,9 +176,9 @@ func (k *Keeper) noteIfDue() <-chan struct{} {
 			defer close(done)
 			k.mu.Lock()
 			defer k.mu.Unlock()
-			// Those who wait must not be refused for a file or a cluster's version that has changed meanwhile.
-			file, version := k.current.file, r.version
-			if k.compare(); !file.equal(k.current.file) || version != r.version && k.hasUnrecorded(file) {
+			// Those who wait must not be refused for a file that has changed meanwhile.
+			file := k.current.file
+			if k.compare(); !file.equal(k.current.file) {
 				k.compare()
 			}
 			r.askedAt, r.asking = time.Now(), nil
@@ -240,10 +236,10 @@ func (k *Keeper) ask(lent []entry) (missing bool) {
 	r, f := &k.register, k.current.file
 	inUse := append(k.inUse(f), lent...)
 	former := slices.Concat(k.recordable(f.marked, k.formerValues), r.pinned, k.recordable(k.heardValues))
-	open, version := f.public(), r.version
+	open := f.public()
 	note, isNews := r.note, k.isEndpoint && k.hasUnrecorded(f)
 	k.mu.Unlock()
-	request := r.request(inUse, former, open, version)
+	request := r.request(inUse, former, open)
 	request.Temporary = f.settings[awsSession] != ""
 	ctx, cancel := context.WithTimeout(context.Background(), noteTimeout)
 	answer, err := note(ctx, request)
@@ -254,7 +250,7 @@ func (k *Keeper) ask(lent []entry) (missing bool) {
 	}
 	k.mu.Lock()
 	if err == nil {
-		r.version, r.hasTokens = max(r.version, topology.Version(answer.ClusterVersion)), answer.HasAccessTokens
+		r.hasTokens = answer.HasAccessTokens
 		r.siblingsHaveTokens = r.siblingsHaveTokens || answer.SiblingsHaveTokens
 	}
 	switch {
@@ -262,7 +258,7 @@ func (k *Keeper) ask(lent []entry) (missing bool) {
 		k.complaints.Do(func() { k.log.Warn("the cluster did not say which secrets to mask", "err", err) })
 	case len(answer.Salt) == 0 && r.salt == nil:
 		r.standing = unkept
-	case len(answer.Salt) == 0: // This node has yet to hear of version 6.
+	case len(answer.Salt) == 0: // A record that was kept once never ends.
 	case !bytes.Equal(answer.Salt, r.salt):
 		r.salt, r.fingerprints = answer.Salt, nil
 	default:
@@ -283,7 +279,7 @@ func (k *Keeper) ask(lent []entry) (missing bool) {
 }
 
 // request hashes each text once, which takes tens of milliseconds.
-func (r *register) request(inUse, former, open []entry, version topology.Version) *apiv1.NoteSecretsRequest {
+func (r *register) request(inUse, former, open []entry) *apiv1.NoteSecretsRequest {
 	if r.salt == nil {
 		return &apiv1.NoteSecretsRequest{}
 	}
@@ -300,12 +296,10 @@ func (r *register) request(inUse, former, open []entry, version topology.Version
 		}
 		return all
 	}
-	if version >= topology.SeventhVersion {
-		open = append(slices.Clip(open), standIn)
-	}
+	open = append(slices.Clip(open), standIn)
 	request := &apiv1.NoteSecretsRequest{
 		Salt: r.salt, InUse: of(inUse), Public: of(open), Former: of(former),
-		OffersDoubtful: version >= topology.SeventhVersion,
+		OffersDoubtful: true,
 	}
 	for _, e := range slices.Concat(inUse, former) {
 		if e.isNewToRecord() {

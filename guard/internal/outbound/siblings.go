@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/rootfence/rootfence/api/apiv1"
-	"github.com/rootfence/rootfence/internal/wire/topology"
 )
 
 // Several services may stand before one API, which may quote the OAuth token of one to the agents of another.
@@ -69,7 +68,7 @@ func siblingsIn(answer *apiv1.NoteSecretsResponse) siblingTokens {
 // if it has a secret, and once another service has used OAuth.
 func (k *Keeper) confirmSiblings(ctx context.Context) error {
 	r := &k.register
-	if r.version < topology.SeventhVersion || len(k.inUse(k.current.file)) == 0 {
+	if r.salt == nil || len(k.inUse(k.current.file)) == 0 {
 		return nil
 	}
 	if !r.siblingsHaveTokens {

@@ -176,9 +176,8 @@ class Client:
 
         The client's key needs the issuer role. REVOKED means that it came too late.
         """
-        request = {**epoch_request(root), **ttl_request(ttl)}
-        attempt = ordered_renewal(request, lambda sent: self._authority("Renew", sent))
-        return await _persist(_reading(attempt, read_expiry), retry_for)
+        request = ordered_renewal({**epoch_request(root), **ttl_request(ttl)})
+        return await _persist(self._attempt("Renew", request, read_expiry), retry_for)
 
     @blocking
     async def finish(self, token: str, *, retry_for: float = _RETRY_FOR) -> Revocation:

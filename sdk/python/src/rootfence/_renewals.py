@@ -4,9 +4,7 @@ import os
 import secrets
 import threading
 import time
-from collections.abc import Awaitable, Callable
 
-from ._errors import Error
 from ._messages import Json
 
 
@@ -27,17 +25,6 @@ class _Renewals:
 _by_process: dict[int, _Renewals] = {}
 
 
-def ordered_renewal(request: Json, send: Callable[[Json], Awaitable[Json]]) -> Callable[[], Awaitable[Json]]:
-    """Return the function that makes one attempt of a new renewal."""
-    order = _by_process.setdefault(os.getpid(), _Renewals()).next()
-
-    async def attempt() -> Json:
-        try:
-            return await send({**request, **order})
-        except Error as error:
-            # A node or an edge from before 0.7.0 refuses the fields, and so has done nothing.
-            if error.reason != "INVALID" or '"sender"' not in str(error):
-                raise
-        return await send(request)
-
-    return attempt
+def ordered_renewal(request: Json) -> Json:
+    """Return the request of a new renewal, which each of its attempts sends."""
+    return {**request, **_by_process.setdefault(os.getpid(), _Renewals()).next()}
