@@ -28,7 +28,9 @@ def main():
         state = suspend(c)
         ended.set()
         call.join()
-        return verdict(c, state, f"the early word exited {early}; the mode's end warned: {warns}", not (early and warns))
+        return verdict(
+            c, state, f"the early word exited {early}; the mode's end warned: {warns}", not (early and warns)
+        )
 
 
 run(main)
