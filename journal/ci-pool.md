@@ -67,7 +67,7 @@ These were run through the pool, a few at a time, on 22 crowded cores with `GOMA
 
 ## What is left
 
-Four tests still [tried again after a stall](bugs/tests/second-tries-needed-no-stall.md). Three whole runs counted no such try, so the second tries and their meter were removed.
+Four tests still [tried again after a stall](bugs/tests/second-tries-needed-no-stall.md). Three whole runs counted no such try, so they were removed. The meter stays for a newer test of balancers, until runs show the same of it.
 
 ## The first whole run
 

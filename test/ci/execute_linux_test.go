@@ -40,10 +40,10 @@ func await(t *testing.T, what string, done func() bool) {
 	}
 }
 
-func TestAFailureIsPrintedWithItsLog(t *testing.T) {
+func TestAFailureIsPrintedWithItsLogAndItsReruns(t *testing.T) {
 	var output strings.Builder
 	r := &report{out: &output, logs: t.TempDir()}
-	j := script(`echo "--- FAIL: TestB" >&2; exit 3`)
+	j := script(`echo "RERUN AFTER A STALL: TestA"; echo "--- FAIL: TestB" >&2; exit 3`)
 	r.add(execute(t.Context(), j, r.logs))
 	expect := func(wanted ...string) {
 		for _, want := range wanted {
@@ -57,7 +57,7 @@ func TestAFailureIsPrintedWithItsLog(t *testing.T) {
 	if r.finish([]*job{j}) == nil {
 		t.Error("the run has passed")
 	}
-	expect("--- FAIL: TestB")
+	expect("1 times: test:a/b TestA", "--- FAIL: TestB")
 }
 
 func TestAJobThatOutlastsItsLimitFails(t *testing.T) {

@@ -17,7 +17,11 @@ import (
 // excerptLines of a failed job's log are printed from its start, and as many from its end.
 const excerptLines = 60
 
-var failedTest = regexp.MustCompile(`(?m)^ *--- FAIL.*|^UNEXPECTED.*|^panic: .*|^WARNING: DATA RACE`)
+var (
+	failedTest = regexp.MustCompile(`(?m)^ *--- FAIL.*|^UNEXPECTED.*|^panic: .*|^WARNING: DATA RACE`)
+	// rerun is what package stall prints.
+	rerun = regexp.MustCompile(`RERUN AFTER A STALL: (\S+)`)
+)
 
 // report prints each result as it comes, and a summary at the end.
 type report struct {
@@ -25,6 +29,8 @@ type report struct {
 	logs    string
 	began   time.Time
 	results []result
+	// reruns counts the second tries of each test.
+	reruns map[string]int
 }
 
 func (r *report) printf(format string, args ...any) {
@@ -36,6 +42,12 @@ func (r *report) printf(format string, args ...any) {
 func (r *report) add(ended result) {
 	r.results = append(r.results, ended)
 	log, _ := os.ReadFile(ended.log) // A job that was not run has none.
+	for _, found := range rerun.FindAllSubmatch(log, -1) {
+		if r.reruns == nil {
+			r.reruns = map[string]int{}
+		}
+		r.reruns[ended.job.name+" "+string(found[1])]++
+	}
 	switch {
 	case ended.err == nil:
 		r.printf("passed %s in %.0f s", ended.job.name, ended.took.wall.Seconds())
@@ -80,6 +92,10 @@ func (r *report) passed() table {
 // finish returns an error unless each of the jobs has passed.
 func (r *report) finish(jobs []*job) error {
 	r.printTimes()
+	fmt.Fprintf(r.out, "\n%d tests tried again after a stall\n", len(r.reruns))
+	for _, test := range slices.Sorted(maps.Keys(r.reruns)) {
+		fmt.Fprintf(r.out, "%5d times: %s\n", r.reruns[test], test)
+	}
 	r.printFailures()
 	passed := r.passed()
 	missing := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { _, ok := passed[j.name]; return ok })
