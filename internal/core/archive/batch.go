@@ -155,8 +155,8 @@ func (f Folder) OpenEarlier(number uint64) (*Batch, error) {
 
 // sealed is a batch that a group still holds.
 type sealed struct {
-	info        *pb.BatchInfo
-	notes, rows []byte
+	info *pb.BatchInfo
+	content
 }
 
 // RolledBackError says that the archive has history which a group's replicas have lost.
@@ -201,15 +201,14 @@ func (f Folder) ship(s sealed, config *Config, owner string) error {
 	} else if !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	notes, rows := sha256.Sum256(s.notes), sha256.Sum256(s.rows)
 	header := store.Encode(&pb.BatchHeader{
 		Cluster: config.Trust.Cluster, Generation: f.Generation, Group: f.Group, Info: s.info,
-		NotesSha256: notes[:], RowsSha256: rows[:],
+		NotesSha256: s.notes.digest(), RowsSha256: s.rows.digest(),
 	})
 	signed := store.Encode(&pb.SignedBatch{
 		Header: header, KeyId: signer.KeyID, Signature: ed25519.Sign(signer.Key, append([]byte(signedAs), header...)),
 	})
-	name, data := f.batchName(number), slices.Concat(codec.AppendBytes(nil, signed), s.notes, s.rows)
+	name, data := f.batchName(number), s.after(codec.AppendBytes(nil, signed))
 	if err := write(name, data); err != nil {
 		return err
 	}
