@@ -50,7 +50,7 @@ func TestBatchesThatShareCouriersSendEachAnswerOnceAndInOrder(t *testing.T) {
 				runtime.Gosched()
 			}
 		}()
-		Answer(&couriers, nil, 1, tickets, out)
+		Answer(&couriers, nil, 1, tickets, 1, out)
 	}
 	conn.owed.Wait()
 	conn.mu.Lock()

@@ -1,6 +1,7 @@
 package sinkapi
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -39,6 +40,8 @@ type ticketBatch struct {
 	outbox  outbox
 	answers answerRoom
 	tickets []intake.Ticket
+	// callers has each of theirs once.
+	callers []intake.Caller
 }
 
 func (s *Server) newBatch(calls int) *ticketBatch {
@@ -52,6 +55,9 @@ func (b *ticketBatch) join(calls []checkedCall, tickets []intake.Ticket, arrived
 	for i := range calls {
 		calls[i].id = uint64(len(b.tickets) + i + 1)
 	}
+	if len(tickets) > 0 && !slices.Contains(b.callers, tickets[0].Caller) {
+		b.callers = append(b.callers, tickets[0].Caller)
+	}
 	b.tickets, b.arrived = append(b.tickets, tickets...), arrived
 	b.take(calls)
 }
@@ -59,7 +65,13 @@ func (b *ticketBatch) join(calls []checkedCall, tickets []intake.Ticket, arrived
 // depart never blocks. Nothing joins the batch afterwards.
 func (b *ticketBatch) depart() {
 	b.send()
-	relay.Answer(b.server.couriers, b.server.config.Caller, b.server.config.Self, b.tickets, b.out)
+	s := b.server
+	relay.Answer(s.couriers, s.config.Caller, s.config.Self, b.tickets, len(b.callers), b.out)
+}
+
+// isFull also bounds the callers, since one goroutine writes to them all.
+func (b *ticketBatch) isFull() bool {
+	return len(b.tickets) >= callsPerBatch || len(b.callers) >= relay.CallersPerCourier
 }
 
 // join sends at once the calls that should not wait for the round, and keeps the others.
@@ -78,7 +90,7 @@ func (p *platform) join(calls []checkedCall, tickets []intake.Ticket, arrived ti
 	b := p.open
 	b.join(calls, tickets, arrived)
 	switch b.sendImpatient(); {
-	case b.isEmpty() || len(b.tickets) >= callsPerBatch:
+	case b.isEmpty() || b.isFull():
 		p.takeOpen().depart()
 	case !p.enlisted:
 		p.enlisted = true

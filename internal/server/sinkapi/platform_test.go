@@ -251,6 +251,10 @@ func TestCallsThatWouldNotWaitAtTheirLeaderDoNotWaitForTheRound(t *testing.T) {
 			s.offer(&large, false, slices.Repeat([]string{"tickets/e"}, fewCalls)...)
 		}
 		s.expectSent(t, "tickets"+strings.Repeat(" e", callsPerBatch))
+		for range relay.CallersPerCourier {
+			s.offer(new(caller), false, "tickets/f")
+		}
+		s.expectSent(t, "tickets"+strings.Repeat(" f", relay.CallersPerCourier))
 	})
 }
 
