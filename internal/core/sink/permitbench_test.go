@@ -61,7 +61,7 @@ func BenchmarkPermits(b *testing.B) {
 					m.Apply(replica.Entry{Version: topology.HighestVersion, Data: data})
 				}
 			}
-			if open := machines[0].permits.order.open; open != len(settles) {
+			if open := machines[0].permits.count(); open != len(settles) {
 				b.Fatalf("%d permits are open, and %d should be", open, len(settles))
 			}
 		})

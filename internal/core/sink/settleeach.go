@@ -74,7 +74,7 @@ func (m *machine) settleEach(payload []byte, at stamp, out *applied) Status {
 	for s := range eachSettled(payload) { // The waits for memory then overlap.
 		if p := m.permits.young.find(s.attempt); p != nil {
 			m.cursor.noise += p.encoded[0] + p.encoded[len(p.encoded)/2] + p.encoded[len(p.encoded)-1] +
-				m.ledger.Touch(p.rows, p.fingerprint)
+				m.ledger.Touch(p.rows, p.fingerprint) + m.permits.young.touch(s.attempt)
 		}
 	}
 	answers := m.settledAnswers[:0]

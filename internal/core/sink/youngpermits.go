@@ -42,7 +42,9 @@ const (
 // column has one hash for each slot of the ring, and counts them by a few bits, so that most searches read none.
 type column struct {
 	hashes []uint32
-	counts []uint16
+	// counts has the permits up to the attempt counted. Only a search raises that, and a follower seldom searches.
+	counts  []uint16
+	counted uint64
 }
 
 func (c *column) countOf(hash uint32) *uint16 { return &c.counts[hash&uint32(len(c.counts)-1)] }
@@ -83,12 +85,36 @@ func (y *youngPermits) put(p *youngPermit, hashes [columns]uint32) {
 	y.slots[at] = *p
 	for i, hash := range hashes {
 		y.columns[i].hashes[at] = hash
-		*y.columns[i].countOf(hash)++
 	}
 	if y.count++; y.count == 1 {
 		y.first = p.attempt
 	}
 	y.last = p.attempt
+}
+
+// most returns at least the number of permits that have the hash in that column.
+func (y *youngPermits) most(column int, hash uint32) int {
+	if y.count == 0 {
+		return 0
+	}
+	c := &y.columns[column]
+	for attempt := max(c.counted+1, y.first); attempt <= y.last; attempt++ {
+		if y.find(attempt) != nil {
+			*c.countOf(c.hashes[y.place(attempt)])++
+		}
+	}
+	c.counted = y.last
+	return int(*c.countOf(hash))
+}
+
+// touch reads what dropping the permit will change. The caller must keep the result.
+func (y *youngPermits) touch(attempt uint64) (noise byte) {
+	for i := range y.columns {
+		if c := &y.columns[i]; attempt <= c.counted {
+			noise += byte(*c.countOf(c.hashes[y.place(attempt)]))
+		}
+	}
+	return noise
 }
 
 func (y *youngPermits) hashesOf(attempt uint64) (hashes [columns]uint32) {
@@ -102,7 +128,7 @@ func (y *youngPermits) grow() {
 	old, size := *y, max(2*len(y.slots), minYoung)
 	*y = youngPermits{slots: make([]youngPermit, size)}
 	for i := range y.columns {
-		y.columns[i] = column{make([]uint32, size), make([]uint16, countsPerSlot*size)}
+		y.columns[i] = column{hashes: make([]uint32, size), counts: make([]uint16, countsPerSlot*size)}
 	}
 	for attempt := old.first; attempt <= old.last; attempt++ {
 		if p := old.find(attempt); p != nil {
@@ -142,8 +168,10 @@ func (m *machine) openPermit(admit *Op, root ident.Root, timeMs int64) uint64 {
 // dropYoung frees the slot of a permit under that root.
 func (ps *permits) dropYoung(p *youngPermit, root ident.Root) {
 	y := &ps.young
-	for i, hash := range y.hashesOf(p.attempt) {
-		*y.columns[i].countOf(hash)--
+	for i := range y.columns {
+		if c := &y.columns[i]; p.attempt <= c.counted {
+			*c.countOf(c.hashes[y.place(p.attempt)])--
+		}
 	}
 	ps.bytes -= len(root) + len(p.encoded)
 	p.attempt, p.encoded = 0, nil
@@ -163,7 +191,7 @@ func (ps *permits) promote(young *youngPermit) {
 // promoteWhere promotes the permits that have the hash in that column.
 func (ps *permits) promoteWhere(column int, hash uint32) {
 	y, c := &ps.young, &ps.young.columns[column]
-	if y.count == 0 || *c.countOf(hash) == 0 {
+	if y.most(column, hash) == 0 {
 		return
 	}
 	for attempt, last := y.first, y.last; attempt <= last; attempt++ {
@@ -193,10 +221,8 @@ func (ps *permits) of(root ident.Root) []*permit {
 
 // mostOf returns at least the number of the root's permits, and promotes none.
 func (ps *permits) mostOf(root ident.Root) int {
-	hash, most := hashRoot(root), 0
-	if y := &ps.young; y.count > 0 {
-		most = int(*y.columns[rootColumn].countOf(uint32(hash)))
-	}
+	hash := hashRoot(root)
+	most := ps.young.most(rootColumn, uint32(hash))
 	if own := ps.byRoot.find(hash, root); own != nil {
 		most += len(own.open)
 	}
