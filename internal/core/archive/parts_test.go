@@ -58,7 +58,8 @@ func TestABatchKeepsItsRowsThroughCheckpointsAndStarts(t *testing.T) {
 			s.BeginEntry(topology.HighestVersion)
 		}
 		for number := s.state.Shipped + 1; number <= s.state.Sealed; number++ {
-			if b := s.batch(number); !slices.Equal(b.after(nil), want[number]) || b.info.RowsBytes != uint64(b.rows.size()) {
+			b := s.batch(number)
+			if !slices.Equal(b.after(nil), want[number]) || b.info.RowsBytes != uint64(b.rows.size()) {
 				t.Fatalf("step %d: batch %d has other rows than it was given", step, number)
 			}
 		}
