@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rootfence/rootfence/internal/base/pause"
+	"github.com/rootfence/rootfence/internal/server/tuning"
 )
 
 // PaceCollector makes this process's collections rare and early, until the returned function is called.
@@ -17,11 +18,13 @@ import (
 // off, and each collection is started from here, once the heap has grown by a quarter.
 // journal/a-drill-of-a-real-fleet.md has the figures.
 func PaceCollector() (undo func()) {
-	const farOffPercent, floorPerCore = 400, 256 << 20
+	const farOffPercent, floorPerCore, maxHugeHeap = 400, 256 << 20, 24 << 30
 	before := debug.SetGCPercent(farOffPercent)
 	// The floor keeps collections rare while the record is small. It is never touched, so it uses no memory.
 	floor := make([]byte, floorPerCore*runtime.GOMAXPROCS(0))
 	stop := inBackground(context.Background(), func(ctx context.Context) {
+		// Each call touches the memory of another connection and another carrier. Without huge pages it only costs more.
+		_ = tuning.UseHugePages(ctx, maxHugeHeap)
 		heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 		for pause.For(ctx, 100*time.Millisecond) {
 			metrics.Read(heap)

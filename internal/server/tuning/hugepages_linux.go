@@ -71,13 +71,17 @@ func touchAhead(ctx context.Context, pages []uintptr) {
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
 	}
-	touched := 0
-	pause.Every(ctx, touchEvery, func() {
+	heapSize := func() (size int) {
 		metrics.Read(classes)
-		heap := 0
 		for _, class := range classes {
-			heap += int(class.Value.Uint64())
+			size += int(class.Value.Uint64())
 		}
+		return size
+	}
+	// What the heap has already lies outside the pages.
+	touched, outside := 0, heapSize()
+	pause.Every(ctx, touchEvery, func() {
+		heap := max(heapSize()-outside, 0)
 		// Go takes the lowest free addresses, and gives back the highest.
 		wanted := min((heap+min(max(heap/aheadPart, minAhead), maxAhead))/hugePage, len(pages))
 		for touched = min(touched, wanted); touched < wanted; touched++ {

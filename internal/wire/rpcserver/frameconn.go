@@ -9,6 +9,7 @@ import (
 
 	"github.com/rootfence/rootfence/internal/base/connlimit"
 	"github.com/rootfence/rootfence/internal/base/readloop"
+	"github.com/rootfence/rootfence/internal/base/warm"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/internal/wire/intake"
 	"github.com/rootfence/rootfence/internal/wire/rpc"
@@ -36,6 +37,7 @@ var (
 // frameConn is a connection that speaks frames. It has one goroutine, which reads, or lends the socket to a loop.
 // Whoever has an answer writes it, which never blocks. It is an intake.Caller.
 type frameConn struct {
+	writing warm.Set
 	server  *Server
 	conn    net.Conn
 	limited *connlimit.Conn
@@ -284,6 +286,9 @@ func (c *frameConn) sweep() {
 func (c *frameConn) Answer(op framing.Op, id uint64, answer []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.out.frames == nil {
+		c.writing.Fetch()
+	}
 	c.out.addAnswer(op, id, answer)
 	c.open--
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rootfence/rootfence/internal/base/backoff"
 	"github.com/rootfence/rootfence/internal/base/pause"
+	"github.com/rootfence/rootfence/internal/base/warm"
 	"github.com/rootfence/rootfence/reason"
 )
 
@@ -80,11 +81,18 @@ func (c *caller) connect(ctx context.Context) (*link, error) {
 		l.drop()
 		return nil, errors.Join(err, ctx.Err())
 	}
+	l.pending = l.fewPending[:0]
+	l.toRead.Add(l, l.wire, l.lane)
+	l.toRead.AddConn(l.conn, warm.Reading)
+	l.toWrite.Add(l, l.wire)
+	l.toWrite.AddConn(l.conn, warm.Writing)
 	return l, nil
 }
 
 // link is one connection, and the calls that are under way on it.
 type link struct {
+	toRead, toWrite warm.Set
+
 	lane    *lane
 	backend *backend
 	wire    wire
@@ -102,8 +110,9 @@ type link struct {
 	writing sync.Mutex
 	lastID  uint64
 
-	mu      sync.Mutex
-	pending []pendingCall
+	mu         sync.Mutex
+	pending    []pendingCall
+	fewPending [2]pendingCall
 }
 
 // buffers are shared, since a link's own would have left the processor's cache by its next call.

@@ -13,6 +13,8 @@ var errNoCaller = reason.Unavailable.Errorf("no caller had a free connection in 
 
 // lane matches calls with the connections of some callers. The connection that has been free longest goes first.
 type lane struct {
+	protocol Protocol
+
 	mu sync.Mutex
 	// One of these is always empty.
 	free    []*link
@@ -43,6 +45,7 @@ func (l *lane) submit(call *Call) {
 			return
 		}
 		next := popFront(&l.free)
+		next.toWrite.Fetch()
 		if next.multiplexed && next.isOpen() {
 			l.free = append(l.free, next)
 		}

@@ -45,7 +45,7 @@ func (r *reader) watch(l *link) {
 	// TLS may have read ahead of the greeting.
 	err := l.receive(make([]byte, smallBuffer))
 	if errors.Is(err, unix.EAGAIN) {
-		event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(l.socket.fd)}
+		event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(l.socket.fd)}
 		r.mu.Lock()
 		r.links[event.Fd] = l
 		r.mu.Unlock()
@@ -67,13 +67,23 @@ func (r *reader) end(l *link, cause error) {
 
 func (r *reader) run() {
 	events, buffer := make([]unix.EpollEvent, 256), make([]byte, 64<<10)
+	var ready []*link
 	for wait, empty := 0, 0; !r.stopped.Load(); {
 		n, _ := unix.EpollWait(r.epoll, events, wait) // Only a signal fails it.
+		r.mu.Lock()
+		ready = ready[:0]
 		for _, event := range events[:max(n, 0)] {
-			r.mu.Lock()
-			l := r.links[event.Fd]
-			r.mu.Unlock()
-			l.socket.readable = true
+			ready = append(ready, r.links[event.Fd])
+		}
+		r.mu.Unlock()
+		for i, l := range ready {
+			if i == 0 {
+				l.toRead.Fetch()
+			}
+			if i+1 < len(ready) {
+				ready[i+1].toRead.Fetch()
+			}
+			l.socket.readable, l.socket.hungUp = true, events[i].Events != unix.EPOLLIN
 			if err := l.receive(buffer); !errors.Is(err, unix.EAGAIN) {
 				r.end(l, err)
 			}

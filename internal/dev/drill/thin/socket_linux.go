@@ -14,8 +14,8 @@ import (
 // socket is an ordinary connection until it is detached. From then on its reads never wait.
 type socket struct {
 	net.Conn
-	// readable belongs to the reader's goroutine.
-	readable bool
+	// These belong to the reader's goroutine. After hungUp the kernel announces nothing more.
+	readable, hungUp bool
 
 	// mu keeps the descriptor from being closed, and so given to another socket, during a system call.
 	mu       sync.RWMutex
@@ -53,7 +53,7 @@ func (s *socket) Read(p []byte) (int, error) {
 		return 0, unix.EAGAIN // It is temporary, so crypto/tls keeps its state.
 	}
 	n, errno := s.transfer(unix.SYS_RECVFROM, p)
-	s.readable = n == len(p)
+	s.readable = n == len(p) || s.hungUp
 	switch {
 	case errno != 0:
 		return 0, errno

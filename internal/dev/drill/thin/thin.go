@@ -84,7 +84,9 @@ type Pool struct {
 	balancer *balancer
 	lanes    []*lane
 	callers  []*caller
-	readers  []*reader
+	// laneOf has each caller's, as an index that stays in the processor's cache.
+	laneOf  []uint16
+	readers []*reader
 }
 
 // Open returns a pool whose callers begin to connect. Close it.
@@ -98,10 +100,11 @@ func Open(ctx context.Context, config Config) (*Pool, error) {
 	for protocol, count := range config.Callers {
 		lanes := make([]*lane, (count+callersPerLane-1)/callersPerLane)
 		for i := range lanes {
-			lanes[i] = new(lane)
+			lanes[i] = &lane{protocol: protocol}
 		}
 		for i := range count {
 			p.callers = append(p.callers, &caller{pool: p, protocol: protocol, lane: lanes[i%len(lanes)]})
+			p.laneOf = append(p.laneOf, uint16(len(p.lanes)+i%len(lanes)))
 		}
 		p.lanes = append(p.lanes, lanes...)
 	}
@@ -128,9 +131,9 @@ func Open(ctx context.Context, config Config) (*Pool, error) {
 // Send has a caller make the call. If that caller's whole lane is busy or disconnected, the call waits its turn.
 func (p *Pool) Send(call *Call) {
 	call.deadline = time.Now().Add(call.Timeout)
-	c := p.callers[rand.IntN(len(p.callers))]
-	call.Protocol = c.protocol
-	c.lane.submit(call)
+	l := p.lanes[p.laneOf[rand.IntN(len(p.laneOf))]]
+	call.Protocol = l.protocol
+	l.submit(call)
 }
 
 // Waited returns how many calls have found no caller free.

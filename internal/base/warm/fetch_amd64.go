@@ -1,0 +1,6 @@
+//go:build !purego
+
+package warm
+
+//go:noescape
+func fetch(spans *uintptr, count int)
