@@ -232,6 +232,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [An edge's loops have their own links, and run the proxy as a coroutine](edge-loops.md)
 - [Admission at an edge](admission.md)
 - [A connection's memory is fetched before it is used](warming-a-connection.md)
+- [A loop's beat grows with its links](beats-of-a-wide-cluster.md)
 - [A record of calls through edges, held against the promises](a-record-through-edges.md)
 - [The last record of version 7](the-last-record-of-version-7.md)
 - [Frames, their server, and the door](frames-server.md)

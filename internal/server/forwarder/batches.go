@@ -2,9 +2,7 @@ package forwarder
 
 import (
 	"slices"
-	"time"
 
-	"github.com/rootfence/rootfence/internal/base/readloop"
 	"github.com/rootfence/rootfence/internal/base/timing"
 	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/internal/wire/framing"
@@ -12,9 +10,6 @@ import (
 )
 
 const (
-	// A write costs both ends as much as tens of the calls in it, and starts a round at the node. So a busy loop with
-	// more than manyCalls open sends new work once in a beat. Any other sends it in the pass that has read it.
-	beat, manyCalls = 4 * readloop.Tick, 64
 	// A link writes at once when a batch has batchCalls or batchBytes, or before it would have over maxBatches.
 	batchCalls, batchBytes, maxBatches = 1024, 1 << 20, 16
 	// keptBatch is the most memory that is kept for a next batch.
@@ -28,10 +23,6 @@ type batches struct {
 	// key is the API key that the node was last told.
 	key    string
 	writes uint64
-	// Beats follow the wall clock, so all edges' batches for one node share a round there. Each node's have their own
-	// phase, or all nodes would work at the same instant, and then all edges. dueAt is the next, if isFilling.
-	phase, dueAt time.Duration
-	isFilling    bool
 }
 
 // batch is a frame that is being filled. It has no service if each call's token or permit implies one.
@@ -49,12 +40,9 @@ func (k *link) add(s slot, key, service string, request []byte) {
 	if into.calls++; into.calls == batchCalls || len(into.frame) >= batchBytes {
 		k.send()
 	} else if !k.isFilling {
-		k.isFilling, k.filling = true, append(k.filling, k)
-		k.dueAt = (wallClock(k.loop.Now()) + k.phase + beat - readloop.Tick).Truncate(beat) - k.phase
+		k.beginFilling()
 	}
 }
-
-func wallClock(t time.Time) time.Duration { return time.Duration(t.UnixNano()) }
 
 func (k *link) batchFor(key, service string, kind framing.Kind) *batch {
 	for i := range k.unwritten {
@@ -69,17 +57,6 @@ func (k *link) batchFor(key, service string, kind framing.Kind) *batch {
 	b := &k.unwritten[len(k.unwritten)-1]
 	*b = batch{key: key, service: service, kind: kind, frame: framing.Begin(b.frame[:0], kind, 0)}
 	return b
-}
-
-func (f *Forwarder) sendDue(now time.Time) {
-	onBeats, wall := f.loop.IsBusy() && f.loop.Open() > manyCalls, wallClock(now)
-	f.filling = slices.DeleteFunc(f.filling, func(k *link) bool {
-		// A clock that was set back holds nothing up.
-		if k.isFilling = onBeats && k.purpose == work && wall < k.dueAt && k.dueAt-wall <= beat; !k.isFilling {
-			k.send()
-		}
-		return !k.isFilling
-	})
 }
 
 func (k *link) send() {

@@ -54,6 +54,7 @@ type Forwarder struct {
 	// filling has the links with calls to write, and open counts the calls of all links.
 	filling []*link
 	open    int
+	width   width
 	// answers has the callers that are owed a write, so that each gets one in a pass.
 	answers intake.Answers
 	// watchAt is zero while no link needs watching.

@@ -3,7 +3,6 @@ package forwarder
 import (
 	"bytes"
 	"errors"
-	"hash/crc32"
 	"io"
 	"net"
 	"time"
@@ -61,6 +60,7 @@ type link struct {
 	notBefore time.Time
 	connection
 	batches
+	beats
 }
 
 // connection is the part of a link that begins anew with each dial.
@@ -96,9 +96,7 @@ type slot struct {
 func (f *Forwarder) linkFor(way client.Way, p purpose) *link {
 	name := linkName{way.URL(), p}
 	if f.links[name] == nil {
-		k := &link{Forwarder: f, linkName: name, way: way}
-		k.phase = time.Duration(crc32.ChecksumIEEE([]byte(name.url))) % (beat / readloop.Tick) * readloop.Tick
-		f.links[name] = k
+		f.links[name] = &link{Forwarder: f, linkName: name, way: way, beats: beatsOf(name.url)}
 	}
 	return f.links[name]
 }
