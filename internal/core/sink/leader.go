@@ -36,6 +36,8 @@ type role struct {
 	// These describe the entries that are being made, or are proposed and not yet applied.
 	keysUnderWay   share.Counts
 	fencesUnderWay map[ident.Root]int
+	// feedsMeetingPermits counts those with a fence whose root may have an open permit.
+	feedsMeetingPermits int
 	// drafts has the runs that the service has not finished, and proposed those that are not yet applied.
 	drafts, proposed []*effectsRun
 	// spareRun has the memory of one that has been applied, or is nil.

@@ -112,10 +112,12 @@ func (m *machine) settleOne(s settled, at stamp, out *applied) (sequence uint64,
 }
 
 // holdsUpAnother reports that a revoke or a suspension waits for a permit that the operation may close.
-// Such a permit is never young.
+// Such a permit is never young once the fence is applied, and until then any settlement may be for one.
 func (r *role) holdsUpAnother(op *Op) bool {
 	if !r.awaitsPermits() {
 		return false
+	} else if r.feedsMeetingPermits > 0 && (op.Kind == SettleEach || op.Kind == Settle) {
+		return true
 	}
 	awaited := func(p *permit) bool { return p.isFenced() || r.suspends() && p.isSuspended() }
 	if op.Kind != SettleEach {

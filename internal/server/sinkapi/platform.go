@@ -98,6 +98,14 @@ func (p *platform) join(calls []checkedCall, tickets []intake.Ticket, arrived ti
 	}
 }
 
+func (p *platform) sendImpatient() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.open != nil {
+		p.open.sendImpatient()
+	}
+}
+
 // takeOpen needs the lock.
 func (p *platform) takeOpen() (b *ticketBatch) {
 	if b, p.open = p.open, nil; b != nil {

@@ -261,14 +261,17 @@ func TestCallsThatWouldNotWaitAtTheirLeaderDoNotWaitForTheRound(t *testing.T) {
 func TestASettlementWaitsForTheRoundUnlessARevokeWaitsForPermits(t *testing.T) {
 	atStation(t, func(t *testing.T, s *station) {
 		var c caller
+		s.offer(&c, false, "mail/z")
+		s.round()
 		s.offer(&c, false, "settle/a", "mail/b")
-		s.expectSent(t)
+		s.expectSent(t, "mail z")
 		s.awaited.Note(s.routes.Partitions("mail")[0].ID, true)
+		s.expectSent(t, "mail a now", "mail 1 now")
 		s.offer(&c, false, "settle/c")
-		s.expectSent(t, "mail a c now")
+		s.expectSent(t, "mail c now")
 		s.round()
 		s.expectSent(t, "mail b", "mail 1 now")
-		c.expect(t, "1=a 1=c 2=b")
+		c.expect(t, "1=a 1=c 1=z 2=b")
 	})
 }
 
