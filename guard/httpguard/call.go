@@ -14,6 +14,7 @@ import (
 	"github.com/rootfence/rootfence/guard/internal/spool"
 	"github.com/rootfence/rootfence/ident"
 	"github.com/rootfence/rootfence/internal/base/diskreserve"
+	"github.com/rootfence/rootfence/internal/wire/codec"
 	"github.com/rootfence/rootfence/reason"
 	"github.com/rootfence/rootfence/token"
 )
@@ -38,7 +39,10 @@ type call struct {
 	// target is the upstream's URL.
 	target *url.URL
 	header http.Header
-	body   *spool.Body
+	// absent has roles that none of the agent's headers has by the surveyor, so that nothing need look for them.
+	absent   role
+	surveyor *rules
+	body     *spool.Body
 	// wanted is the agent's Range, if the upstream is asked for a wider one.
 	wanted  *byteRange
 	digests digests
@@ -46,6 +50,8 @@ type call struct {
 	// replay, from a time when the owner's settings or the program let the request pass.
 	refusal error
 }
+
+func (c *call) mayHave(r role) bool { return r&^c.absent != 0 }
 
 // readHead checks all of a request but its body.
 func (h *handler) readHead(r *http.Request) (*call, error) {
@@ -70,7 +76,9 @@ func (h *handler) readHead(r *http.Request) (*call, error) {
 	if err := checkSpelling(r.URL); err != nil && key != "" {
 		return nil, err
 	}
-	c := &call{root: parsed.Carrier.Home(), scope: parsed.Caveats, keyless: key == "", method: r.Method}
+	c := h.memory.call.take()
+	c.root, c.scope, c.keyless, c.method = parsed.Carrier.Home(), parsed.Caveats, key == "", r.Method
+	c.absent, c.surveyor = ^h.headers.rolesIn(r.Header), h.rules
 	c.effect = guard.Effect{
 		Token: tokens[0], Key: key, Read: guard.IsReadMethod(r.Method), Distinct: c.keyless,
 		Operation: operationOf(r.Method, r.URL),
@@ -78,7 +86,7 @@ func (h *handler) readHead(r *http.Request) (*call, error) {
 	if c.keyless {
 		c.effect.Key = gate.NewKey()
 	}
-	c.sender, c.body, c.refusal = h.rules, h.newBody(r, c), cmp.Or(badKey, h.prepare(r, c))
+	c.sender, c.body, c.refusal = h.rules, h.placeBody(h.memory.bodies[0].take(), r, c), cmp.Or(badKey, h.prepare(r, c))
 	if c.keyless && c.refusal != nil {
 		return nil, c.refusal
 	}
@@ -86,7 +94,11 @@ func (h *handler) readHead(r *http.Request) (*call, error) {
 }
 
 func (h *handler) newBody(r *http.Request, c *call) *spool.Body {
-	body := h.room.NewBody(c.root)
+	return h.placeBody(new(spool.Body), r, c)
+}
+
+func (h *handler) placeBody(body *spool.Body, r *http.Request, c *call) *spool.Body {
+	h.room.Place(body, c.root)
 	body.Reserve = diskreserve.Bytes(r.Context())
 	return body
 }
@@ -105,8 +117,10 @@ func (h *handler) prepare(r *http.Request, c *call) (err error) {
 	if c.header, err = h.headers.forUpstream(r.Header); err != nil {
 		return err
 	}
-	if err := h.headers.checkCounts(c.header); err != nil {
-		return err
+	if c.mayHave(roleMiscounted) {
+		if err := h.headers.checkCounts(c.header); err != nil {
+			return err
+		}
 	}
 	c.wanted, err = widenRange(r.Method, c.header, h.margin)
 	return err
@@ -118,18 +132,21 @@ func (h *handler) readBody(w http.ResponseWriter, r *http.Request, c *call) erro
 		return errTooLarge
 	}
 	sum := sha256.New()
-	sum.Write([]byte(requestLine(r)))
+	sum.Write(codec.BytesOf(requestLine(r)))
 	var parts partsDigest
 	if r.ContentLength != 0 {
 		buffer := h.buffers.Get().(*[]byte)
 		defer h.buffers.Put(buffer)
-		u := &upload{handler: h, w: w, r: r, call: c, renewAt: spool.Small}
+		u := h.memory.upload.take()
+		u.handler, u.w, u.r, u.call, u.renewAt, u.sum = h, w, r, c, spool.Small, sum
 		u.tokens = &tokenSearch{isIn: holdsOwnToken(c.effect.Token)}
-		body := u.tokens.through(io.TeeReader(u, sum))
+		body := u.tokens.through(u)
 		var bodyErr error
 		parts, bodyErr = u.inspect(body, *buffer, h.upstream.Credential)
 		// An error is the upload's own, which it keeps.
-		_, _ = io.Copy(io.Discard, body)
+		for err := error(nil); err == nil && !u.hasEnded; {
+			_, err = body.Read(*buffer)
+		}
 		if u.stopWatching != nil {
 			u.stopWatching()
 		}
@@ -149,7 +166,11 @@ func (h *handler) readBody(w http.ResponseWriter, r *http.Request, c *call) erro
 		return c.refusal
 	}
 	c.sender.bind(&c.effect, c)
-	c.digests = h.headers.digests(r.Header, sum.Sum(nil), parts)
+	header := r.Header
+	if !c.mayHave(roleCounts | roleCountsForGood | roleUnknown) {
+		header = nil
+	}
+	c.digests = h.headers.digests(header, sum.Sum(h.memory.digest.take()[:0]), parts)
 	c.effect.PayloadDigest = c.digests.present
 	return nil
 }

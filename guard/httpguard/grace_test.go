@@ -14,6 +14,12 @@ import (
 	"github.com/rootfence/rootfence/test/must"
 )
 
+func newTimeLimit(timeout, grace time.Duration, size int64, cut func()) *timeLimit {
+	l := new(timeLimit)
+	l.start(timeout, grace, size, cut)
+	return l
+}
+
 func TestAnUnwantedReadIsCutOffEarlyOnlyIfThatEndsItsPermit(t *testing.T) {
 	for owner, want := range map[*apiv1.Declarations]time.Duration{
 		nil: DefaultTimeout, {ReadsHaveNoEffects: true}: readGrace, {FinishedWithinMs: 1}: readGrace,

@@ -37,6 +37,9 @@ const (
 	roleCountsForGood
 	// roleInQuestions must go with every question about the request.
 	roleInQuestions
+	// roleMiscounted is refused by checkCount, and roleUnknown is neither listed nor the proxy's.
+	roleMiscounted
+	roleUnknown
 )
 
 func (u *nameUse) is(r role) bool { return u.roles&r != 0 }
@@ -93,7 +96,17 @@ func (h *headerRules) findUse(name string) *nameUse {
 	add(roleCounts, counts)
 	add(roleCountsForGood, h.firstWith(name).changesMeaning(name))
 	add(roleInQuestions, h.tenant.has(name) && counts && !changeMeaning.has(name) || choosesVersion(name))
+	add(roleMiscounted, use.miscounted != nil)
+	add(roleUnknown, !use.is(roleListed|roleOfProxy))
 	return use
+}
+
+// rolesIn returns the roles that any of the headers has.
+func (h *headerRules) rolesIn(header http.Header) (all role) {
+	for name := range header {
+		all |= h.useOf(name).roles
+	}
+	return all
 }
 
 // pick returns the headers that have the role, or nil.

@@ -129,7 +129,10 @@ func (r *rules) bind(e *guard.Effect, c *call) {
 		e.Traits.Outlasts = traits.Job
 	}
 	private := addressee{fingerprint: r.fingerprint, identity: r.identity}
-	private.tenant, private.ranged = r.headers.pick(c.header, roleInQuestions), c.header.Get("Range") != ""
+	// A sender with newer rules may give the headers other roles.
+	if private.ranged = c.header.Get("Range") != ""; c.mayHave(roleInQuestions) || r != c.surveyor {
+		private.tenant = r.headers.pick(c.header, roleInQuestions)
+	}
 	if r.jobs != nil {
 		private.scope, private.rest = c.scope, e.Operation[min(len(e.Operation), surelyKept):]
 	}

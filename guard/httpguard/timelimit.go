@@ -38,14 +38,15 @@ const (
 	stopped
 )
 
-// newTimeLimit calls cut when the time is up. The size of the request adds to that time.
-func newTimeLimit(timeout, grace time.Duration, size int64, cut func()) *timeLimit {
+// start is for the zero value, and has cut called when the time is up. The size of the request adds to that time.
+// It returns when the answer must have begun.
+func (l *timeLimit) start(timeout, grace time.Duration, size int64, cut func()) (deadline time.Time) {
 	toSend := time.Duration(size) * timePerByte
-	l := &timeLimit{pause: timeout, grace: grace + toSend, cut: cut, silentUntil: time.Now().Add(timeout + toSend)}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.pause, l.grace, l.cut, l.silentUntil = timeout, grace+toSend, cut, time.Now().Add(timeout+toSend)
 	l.timer = time.AfterFunc(min(timeout+toSend, relayAfter), l.review)
-	return l
+	return l.silentUntil
 }
 
 // watch begins the grace when the agent, which may be nil, goes or a revoke waits, whether or not the upstream sends

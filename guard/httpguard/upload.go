@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"hash"
 	"io"
 	"net/http"
 	"sync"
@@ -32,6 +33,9 @@ type upload struct {
 	call *call
 	// tokens searches the body, and its content if that is decoded.
 	tokens *tokenSearch
+	// sum, if set, takes all that is read. hasEnded says that the body has no more.
+	sum      hash.Hash
+	hasEnded bool
 	// read counts the bytes, and renewAt is the count at which the agent gets more time.
 	read, renewAt int64
 	// stopWatching is set once the token has been checked.
@@ -47,7 +51,10 @@ func (u *upload) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	n, err := u.r.Body.Read(p)
-	u.read += int64(n)
+	if u.sum != nil {
+		u.sum.Write(p[:n])
+	}
+	u.read, u.hasEnded = u.read+int64(n), err != nil
 	if u.read > spool.Small {
 		// Room is shared out by root, so a caller must prove a live one before it takes any.
 		u.checkToken()

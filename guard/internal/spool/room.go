@@ -91,8 +91,13 @@ func (r *Room) giveBackFile(root ident.Slot) {
 
 // NewBody returns an empty body that takes from the root's share.
 func (r *Room) NewBody(root ident.Slot) *Body {
-	return &Body{room: r, memoryRoot: root, diskRoot: root}
+	body := new(Body)
+	r.Place(body, root)
+	return body
 }
+
+// Place makes of a zero Body what NewBody would return.
+func (r *Room) Place(body *Body, root ident.Slot) { body.room, body.memoryRoot, body.diskRoot = r, root, root }
 
 // Budget counts bytes. Roots divide it by share.Fits, and none may have more than a quarter.
 type Budget struct {

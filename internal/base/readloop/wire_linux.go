@@ -135,8 +135,9 @@ func (w *wire) leave() bool {
 
 func (w *wire) IsQuiet() bool {
 	var one [1]byte
-	_, _, err := unix.Recvfrom(w.fd, one[:], unix.MSG_PEEK)
-	return errors.Is(err, unix.EAGAIN)
+	_, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, //nolint:gosec // The kernel keeps to the one byte.
+		uintptr(w.fd), uintptr(unsafe.Pointer(&one)), uintptr(len(one)), unix.MSG_PEEK, 0, 0)
+	return errno == unix.EAGAIN
 }
 
 func (w *wire) Release() (_ net.Conn, unsent []byte) {

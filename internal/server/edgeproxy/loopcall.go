@@ -44,6 +44,7 @@ type Worker struct {
 	arrived [httphead.MaxSize + maxBody + 1<<10]byte
 	head    httphead.Head
 	batch   intake.Batch
+	encoded []byte
 	reply   reply
 	headers []http.Header
 }
@@ -238,14 +239,14 @@ type question struct {
 	call     *loopCall
 	sink     *client.Sink
 	answered chan struct{}
-	answer   *apiv1.SinkAnswer
+	answer   apiv1.SinkAnswer
 	err      error
 }
 
 func (c *loopCall) Ask(request *apiv1.SinkCall) (*apiv1.SinkAnswer, error) {
 	p, q := c.conn.proxies, &question{call: c, sink: c.proxy.sink, answered: make(chan struct{})}
-	op, encoded, err := q.sink.Encode(request)
-	if err != nil {
+	op, encoded, err := q.sink.Encode(c.worker.encoded[:0], request)
+	if c.worker.encoded = encoded; err != nil {
 		return nil, err
 	}
 	b := &c.worker.batch
@@ -253,12 +254,14 @@ func (c *loopCall) Ask(request *apiv1.SinkCall) (*apiv1.SinkAnswer, error) {
 	b.Manner = intake.Begun
 	b.Calls = append(b.Calls[:0], intake.Call{Ticket: intake.Ticket{Caller: q, Op: op}, Request: encoded})
 	p.door.Take(b)
-	c.Await(q.answered)
-	return q.answer, q.err
+	if c.Await(q.answered); q.err != nil {
+		return nil, q.err
+	}
+	return &q.answer, nil
 }
 
 func (q *question) Answer(_ framing.Op, _ uint64, answer []byte) {
-	q.answer, q.err = q.sink.Decode(answer)
+	q.err = q.sink.Decode(answer, &q.answer)
 	close(q.answered)
 	q.call.Wake()
 }
