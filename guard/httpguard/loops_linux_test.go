@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/internal/dev/local"
 	"github.com/rootfence/rootfence/internal/dev/local/localtest"
 	"github.com/rootfence/rootfence/reason"
@@ -333,4 +334,53 @@ func TestACallOnALoopEndsItsPermitWhateverBecomesOfItsConnection(t *testing.T) {
 	}
 	must.Do(t, <-stopped)
 	r.checkLedger(t, root, "committed")
+}
+
+func TestASilentUpstreamIsGivenUpOnALoop(t *testing.T) {
+	t.Parallel()
+	r := newRigOn(t, local.Spec{Edges: 1, TLS: true, Colocate: true}, http.HandlerFunc(
+		func(w http.ResponseWriter, r *http.Request) {
+			if _, _ = io.Copy(io.Discard, r.Body); r.URL.Path == "/v1/silent" {
+				<-r.Context().Done()
+			}
+			fmt.Fprint(w, "done")
+		}), false)
+	r.set(t, &apiv1.ProxySettings{TimeoutMs: 1500})
+	root, kept := r.root(t), r.keep(t)
+	localtest.Eventually(t, func() error {
+		kept.warm(root)
+		_, before := r.onLoops(t)
+		must.Do(t, kept.conn.SetReadDeadline(time.Now().Add(time.Minute)))
+		a := kept.ask(request{line: "POST /silent", token: root.Token, key: rand.Text()})
+		if a.status == 0 {
+			t.Fatal("the call was not given up")
+		}
+		if _, left := r.onLoops(t); left == before || a.reason() != reason.OutcomeUnknown {
+			return fmt.Errorf("it got %v, and %d calls have left a loop", a, left-before)
+		}
+		return nil
+	})
+}
+
+func TestACallOnALoopHasNoHeaderOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	r := newRigOn(t, local.Spec{Edges: 1, TLS: true, Colocate: true}, http.HandlerFunc(
+		func(w http.ResponseWriter, r *http.Request) {
+			w.Header()["X-Echo"] = r.Header["X-Request-Id"]
+			fmt.Fprint(w, r.Header["X-Request-Id"])
+		}), false)
+	root, kept := r.root(t), r.keep(t)
+	localtest.Eventually(t, func() error {
+		kept.warm(root)
+		before, _ := r.onLoops(t)
+		first := kept.ask(request{line: "POST /a", token: root.Token, headers: []string{"x-request-id: 1"}})
+		second := kept.ask(request{line: "POST /a", token: root.Token})
+		if second.status == http.StatusOK && (second.body != "[]" || second.header["X-Echo"] != nil) {
+			t.Fatalf("the second call got %v", second)
+		}
+		if ended, _ := r.onLoops(t); ended < before+2 || first.body != "[1]" || second.body != "[]" {
+			return fmt.Errorf("they got %v and %v, and %d ended on a loop", first, second, ended-before)
+		}
+		return nil
+	})
 }

@@ -203,7 +203,11 @@ func (c *conn) releaseWire() {
 // awaitWhole reports that early has a whole usual answer and no more, and that the call is still on its loop.
 func (c *conn) awaitWhole(ctx context.Context, call *onloop.Call) bool {
 	var begun time.Time
-	for call.Suspend(); call.IsOnLoop() && ctx.Err() == nil; call.Suspend() {
+	// An earlier wait may have taken the wake that followed the context's end.
+	for ctx.Err() == nil {
+		if call.Suspend(); !call.IsOnLoop() {
+			return false
+		}
 		if c.gather(); len(c.early) == 0 && c.earlyErr == nil {
 			continue
 		}

@@ -63,3 +63,23 @@ func TestACallGoesOnFromWhereItWaits(t *testing.T) {
 		}
 	}
 }
+
+func TestCallsThatGiveWayTakeEachStepTogether(t *testing.T) {
+	var steps []string
+	runners := new(onloop.Runners)
+	defer runners.Stop()
+	for _, name := range []string{"a", "b"} {
+		s := new(script)
+		s.serve = func() {
+			steps = append(steps, name+" checks")
+			s.GiveWay()
+			steps = append(steps, name+" sends")
+		}
+		s.StartAtFlush(runners, s)
+	}
+	steps = append(steps, "all are read")
+	runners.Flush()
+	if want := []string{"all are read", "a checks", "b checks", "a sends", "b sends"}; !slices.Equal(steps, want) {
+		t.Errorf("got %q, want %q", steps, want)
+	}
+}
