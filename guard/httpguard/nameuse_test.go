@@ -12,7 +12,7 @@ func TestEachNameKeepsItsOwnUseAmongMoreThanAreRemembered(t *testing.T) {
 	for range 2 {
 		for i := range 4 * len(rules.known) {
 			allowed, unknown := rules.useOf(fmt.Sprint("X-Tenant-", i)), rules.useOf(fmt.Sprint("X-Other-", i))
-			if !allowed.is(roleListed) || !allowed.is(roleCounts) || unknown.roles != 0 {
+			if !allowed.is(roleListed) || !allowed.is(roleCounts) || unknown.roles != roleUnknown {
 				t.Fatalf("got %+v and %+v", allowed, unknown)
 			}
 		}
