@@ -2137,9 +2137,11 @@ type Load struct {
 	WaitMicros uint32 `protobuf:"varint,4,opt,name=wait_micros,json=waitMicros,proto3" json:"wait_micros,omitempty"`
 	SyncMicros uint32 `protobuf:"varint,5,opt,name=sync_micros,json=syncMicros,proto3" json:"sync_micros,omitempty"`
 	// The three slowest that this process calls.
-	Upstreams     []*UpstreamTime `protobuf:"bytes,6,rep,name=upstreams,proto3" json:"upstreams,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Upstreams []*UpstreamTime `protobuf:"bytes,6,rep,name=upstreams,proto3" json:"upstreams,omitempty"`
+	// The calls that an edge has refused because the cluster is busy.
+	RefusedPerSecond uint32 `protobuf:"varint,7,opt,name=refused_per_second,json=refusedPerSecond,proto3" json:"refused_per_second,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -2212,6 +2214,13 @@ func (x *Load) GetUpstreams() []*UpstreamTime {
 		return x.Upstreams
 	}
 	return nil
+}
+
+func (x *Load) GetRefusedPerSecond() uint32 {
+	if x != nil {
+		return x.RefusedPerSecond
+	}
+	return 0
 }
 
 type UpstreamTime struct {
@@ -4645,7 +4654,7 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"\vsuspensions\x18\xf4\x03 \x03(\v2\x1f.rootfence.v1.ServiceSuspensionR\vsuspensions\x12\x13\n" +
 	"\x04load\x18\x84\a \x01(\tR\x04load\x12\x13\n" +
 	"\x04slow\x18\x85\a \x03(\tR\x04slow\x12)\n" +
-	"\x05loads\x18\x86\a \x03(\v2\x12.rootfence.v1.LoadR\x05loads\"\xd3\x01\n" +
+	"\x05loads\x18\x86\a \x03(\v2\x12.rootfence.v1.LoadR\x05loads\"\x81\x02\n" +
 	"\x04Load\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fbusy_percent\x18\x02 \x01(\rR\vbusyPercent\x12\x18\n" +
@@ -4654,7 +4663,8 @@ const file_rootfence_v1_cluster_proto_rawDesc = "" +
 	"waitMicros\x12\x1f\n" +
 	"\vsync_micros\x18\x05 \x01(\rR\n" +
 	"syncMicros\x128\n" +
-	"\tupstreams\x18\x06 \x03(\v2\x1a.rootfence.v1.UpstreamTimeR\tupstreams\"@\n" +
+	"\tupstreams\x18\x06 \x03(\v2\x1a.rootfence.v1.UpstreamTimeR\tupstreams\x12,\n" +
+	"\x12refused_per_second\x18\a \x01(\rR\x10refusedPerSecond\"@\n" +
 	"\fUpstreamTime\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06micros\x18\x02 \x01(\rR\x06micros\"\\\n" +

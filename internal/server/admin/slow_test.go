@@ -24,7 +24,7 @@ func TestStatusNamesASlowDiskAndStillSucceeds(t *testing.T) {
 	for _, n := range nodes { // Leaders would leave a single slow disk.
 		r.must(os.WriteFile(filepath.Join(n.DataDir, "faults.json"), []byte(`{"slow_disk_ms": 60}`), 0o600))
 	}
-	verdict := regexp.MustCompile(`Load: the busiest process (?s:.*)is healthy, but slow:\n  - the disk of node `)
+	verdict := regexp.MustCompile(`has the least room(?s:.*)is healthy, but slow:\n  - the disk of node `)
 	localtest.Eventually(t, func() error {
 		var err error
 		for range 10 {

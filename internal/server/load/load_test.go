@@ -24,6 +24,7 @@ func times(n int, lengths ...time.Duration) timing.Counts {
 
 func TestOnlyWhatStaysSlowIsNamed(t *testing.T) {
 	const ten = 10 * time.Second
+	const full = "the cluster is near its capacity at node a: calls wait 80 ms for their turn, with "
 	quick, stalled := times(1000, milli), times(1000, milli).Plus(times(300, 3*time.Second))
 	for name, test := range map[string]struct {
 		sample
@@ -31,23 +32,30 @@ func TestOnlyWhatStaysSlowIsNamed(t *testing.T) {
 	}{
 		"quiet":             {sample{}, nil},
 		"quiet, one stall":  {sample{syncs: times(2, time.Second), waits: times(4, time.Second)}, nil},
-		"merely busy":       {sample{cpu: 4 * ten, waits: times(1000, 8*milli), syncs: quick}, nil},
+		"merely busy":       {sample{cpu: 3 * ten, waits: times(1000, 8*milli), syncs: quick, refused: 20}, nil},
+		"full, and quick":   {sample{cpu: 4 * ten, waits: quick, syncs: quick}, nil},
+		"full, and slowing": {sample{cpu: 4 * ten, waits: times(1000, 5*milli)}, []string{"the cluster is near its"}},
+		"refusing":          {sample{refused: 5000}, []string{"the edges refuse 500 calls a second"}},
 		"busy, with stalls": {sample{cpu: 4 * ten, waits: stalled, syncs: stalled}, nil},
 		"no threads left": {
 			sample{cpu: 38 * time.Second, waits: times(1000, 80*milli)},
-			[]string{"node a is at its capacity: calls wait 80 ms for their turn, with 95% of its 4 threads"},
+			[]string{full + "95% of its 4 threads"},
 		},
 		"no cores left": {
 			sample{cores: map[string]float64{"kernel": 6, "withheld": 3, "disk": 1}, waits: times(9, 80*milli)},
-			[]string{"node a is at its capacity: calls wait 80 ms for their turn, with 90% of its machine's cores"},
+			[]string{full + "90% of its machine's cores"},
 		},
 		"a full group": {
 			sample{cpu: ten, worked: map[string]time.Duration{"pay.0": ten}, waits: times(1000, 80*milli)},
-			[]string{"node a is at its capacity: calls wait 80 ms for their turn, with 100% of the one core that pay"},
+			[]string{full + "100% of the one core that pay"},
 		},
 		"a slow disk": {
 			sample{cpu: 4 * ten, syncs: times(99, 101*milli), waits: times(1000, 400*milli)},
 			[]string{"the disk of node a takes 101 ms for a sync", "calls wait 400 ms for their turn at node a"},
+		},
+		"an upstream that is read late": {
+			sample{waits: times(9, 80*milli), upstreams: map[string]timing.Counts{"pay": times(5, 301*milli)}},
+			[]string{"calls wait 80 ms for their turn at node a"},
 		},
 		"a slow upstream": {
 			sample{upstreams: map[string]timing.Counts{"pay": times(5, 301*milli), "mail": times(5, 90*milli)}},

@@ -36,6 +36,8 @@ type Meter struct {
 	Waits *timing.Histogram
 	// Worked returns for how long each part that can use only one core has worked, by its name. It may be nil.
 	Worked func() map[string]time.Duration
+	// Refused counts the calls that were refused for load. It may be nil.
+	Refused *atomic.Uint64
 
 	latest atomic.Pointer[apiv1.Load]
 }
@@ -43,6 +45,7 @@ type Meter struct {
 // sample has the totals of one moment.
 type sample struct {
 	at, cpu      time.Duration
+	refused      uint64
 	cores        map[string]float64
 	worked       map[string]time.Duration
 	waits, syncs timing.Counts
@@ -68,6 +71,9 @@ func (m *Meter) sample() *sample {
 		at: timing.Now(), cpu: time.Duration(used.Utime.Nano() + used.Stime.Nano()), cores: readCoreModes(),
 		waits: m.Waits.Read(), syncs: timing.Sync.Read(), upstreams: timing.Upstreams(),
 	}
+	if m.Refused != nil {
+		s.refused = m.Refused.Load()
+	}
 	if m.Worked != nil {
 		s.worked = m.Worked()
 	}
@@ -83,6 +89,7 @@ func (s *sample) since(before *sample, name string, threads int) *apiv1.Load {
 		}
 	}
 	seconds := (s.at - before.at).Seconds()
+	l.RefusedPerSecond = uint32(float64(s.refused-before.refused) / seconds)
 	consider(fmt.Sprintf("its %d threads", threads), (s.cpu - before.cpu).Seconds(), seconds*float64(threads))
 	var used, all float64
 	for mode, total := range s.cores {

@@ -6,7 +6,7 @@ import { attempt, createRoot, spawn } from "./cluster.js";
 scenario("the cluster's page shows the load, and names a slow upstream", async (tab) => {
   await tab.signIn();
   await tab.open("cluster");
-  await tab.sees("the busiest process is node");
+  await tab.sees("has the least room");
   await tab.seesRow("Load in the last ten seconds", /node \w/, /\d+% of/);
   assert.equal(await tab.page.getByText("the upstream of").count(), 0);
 
