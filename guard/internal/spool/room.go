@@ -97,7 +97,9 @@ func (r *Room) NewBody(root ident.Slot) *Body {
 }
 
 // Place makes of a zero Body what NewBody would return.
-func (r *Room) Place(body *Body, root ident.Slot) { body.room, body.memoryRoot, body.diskRoot = r, root, root }
+func (r *Room) Place(body *Body, root ident.Slot) {
+	body.room, body.memoryRoot, body.diskRoot = r, root, root
+}
 
 // Budget counts bytes. Roots divide it by share.Fits, and none may have more than a quarter.
 type Budget struct {
