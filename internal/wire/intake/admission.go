@@ -20,6 +20,11 @@ const leastCredit = 512
 // Work that has begun may pass the limit by about a begunPart.
 const begunPart = 4
 
+// An edge is overloaded from a backlog of lastingBacklog, which takes three periods and so more than one stall.
+const lastingBacklog, mostBacklog = 5, 8
+
+var epoch = time.Now()
+
 // ErrBusy refuses new work that is beyond an edge's limit.
 var ErrBusy = reason.Overloaded.Errorf("this edge has more calls than are answered in time; slow down and try again")
 
@@ -44,9 +49,12 @@ type admission struct {
 	Refused atomic.Uint64
 	// firsts is the weight of the calls that found no other of their root under way.
 	firsts int
-	// verdicts and hasBacklog are of the present period.
+	// verdicts and hasBacklog are of the present period, which began at beganAt, in nanoseconds from the epoch.
 	verdicts   credit.Tally
 	hasBacklog bool
+	beganAt    atomic.Int64
+	// backlog rises by two for each period with a backlog, and falls by one for each without.
+	backlog int
 }
 
 // isStrained reports that the edge refuses calls of all roots, or reads them late. It also ends a period that is due,
@@ -55,9 +63,11 @@ func (d *Door) isStrained() bool {
 	if !d.isOverloaded.Load() {
 		return false
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.judge(time.Now())
+	if since := time.Since(epoch) - time.Duration(d.beganAt.Load()); since >= credit.Period {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.judge(time.Now())
+	}
 	return d.isOverloaded.Load()
 }
 
@@ -83,13 +93,22 @@ func (d *Door) judge(now time.Time) {
 	if !hasEnded {
 		return
 	}
+	began := time.Duration(d.beganAt.Swap(int64(now.Sub(epoch))))
 	if !d.odds.AreEven() {
 		d.limit.NoteRefusal(now)
 	}
 	d.limit.Judge(verdict == credit.Late, leastCredit, d.used(), now)
-	d.odds.Adjust()
+	if d.hasBacklog {
+		d.backlog = min(d.backlog+2, mostBacklog)
+		d.odds.Adjust()
+	} else {
+		for range min((now.Sub(epoch)-began)/credit.Period, mostBacklog) { // Several may have passed with no call.
+			d.backlog = max(d.backlog-1, 0)
+			d.odds.Adjust()
+		}
+	}
 	d.isLimited.Store(d.limit.Bound() > 0)
-	d.isOverloaded.Store(d.hasBacklog || !d.odds.AreEven())
+	d.isOverloaded.Store(d.backlog >= lastingBacklog || !d.odds.AreEven())
 	d.hasBacklog = false
 }
 
@@ -104,6 +123,9 @@ func (d *Door) lotsFor(batch *Batch) (lots int, ok bool) {
 	case Sole:
 		return 1, !batch.Conn.ShortensQueue(d.isStrained())
 	default:
+		if !d.isStrained() {
+			return 0, true
+		}
 		loop, onLoop := batch.Worker.(Refuser)
 		return 1, !onLoop || !loop.IsOverdue()
 	}

@@ -227,14 +227,43 @@ func TestALoopGathersTheRefusalsOfAPipelinedCallerIntoOneWrite(t *testing.T) {
 	})
 }
 
-func TestNewWorkThatIsOverdueIsRefusedUnread(t *testing.T) {
-	c, loop := newCluster(), &refuser{isOverdue: true}
-	effects, settlements := commits(0), &kind{op: framing.Settle}
-	c.offer(effects, loop)
-	c.offer(settlements, loop)
-	if effects.refused != 1 || settlements.refused > 0 || len(c.queue) != 1 {
-		t.Errorf("an effect got %+v, and a settlement %+v", effects, settlements)
+func (d *Door) haveBacklog(periods int) {
+	for range periods {
+		time.Sleep(credit.Period)
+		d.NoteBacklog(time.Now())
 	}
+}
+
+func TestOverdueNewWorkIsRefusedUnreadButNotAfterOneStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, loop := newCluster(), &refuser{isOverdue: true}
+		effects, settlements := commits(0), &kind{op: framing.Settle}
+		c.door.haveBacklog(2)
+		c.offer(effects, loop)
+		c.door.haveBacklog(1)
+		c.offer(effects, loop)
+		c.offer(settlements, loop)
+		if effects.refused != 1 || settlements.refused > 0 || len(c.queue) != 2 {
+			t.Errorf("two effects got %+v, and a settlement %+v", effects, settlements)
+		}
+	})
+}
+
+func TestNoLotIsLostLongAfterAnOverloadThatEndedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, later := newCluster(), commits(perStep/2)
+		c.overload(commits(16 * perStep))
+		var answers Answers
+		for i := range c.queue {
+			answers.Give(&c.queue[i].Ticket, nil)
+		}
+		answers.Flush()
+		c.queue = nil
+		time.Sleep(time.Minute)
+		if c.run(step, later); later.refused > 0 {
+			t.Errorf("the next calls got %+v", later)
+		}
+	})
 }
 
 // hurried is the socket of a caller that never pauses.
@@ -247,10 +276,10 @@ func TestCallsFromAQueueAreRefusedOnlyWhileThereIsABacklog(t *testing.T) {
 		socket, _ := net.Pipe()
 		r := newRig()
 		conn := r.pool.Add(hurried{socket})
-		if r.door.NoteBacklog(time.Now()); r.door.AdmitsProxied(conn) || !r.door.AdmitsProxied(r.connect()) {
+		if r.door.haveBacklog(3); r.door.AdmitsProxied(conn) || !r.door.AdmitsProxied(r.connect()) {
 			t.Error("the wrong call is refused")
 		}
-		if time.Sleep(credit.Period); !r.door.AdmitsProxied(conn) {
+		if time.Sleep(time.Second); !r.door.AdmitsProxied(conn) {
 			t.Error("the call is still refused")
 		}
 	})
