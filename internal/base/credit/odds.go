@@ -3,12 +3,16 @@ package credit
 import (
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 )
 
 const (
 	allLots = 1 << 12
 	// leastLots win however great the overload is, so no kind of call is shut out.
 	leastLots = allLots / 32
+	// Up to harmlessWait in its socket, a call loses no lot for that: its loop then takes several with one read.
+	// Its chance falls evenly until longestWait, which leaves a caller that waits a second time for the answer.
+	harmlessWait, longestWait = 250 * time.Millisecond, 500 * time.Millisecond
 )
 
 // Odds refuse by lot, before a call is looked at, most of what a Limit would refuse. Places become free in bursts, and
@@ -22,15 +26,20 @@ type Odds struct {
 // AreEven reports that every call wins. Any goroutine may call it.
 func (o *Odds) AreEven() bool { return o.losing.Load() == 0 }
 
-// Wins draws that many lots, and reports whether all have won. Any goroutine may call it.
-func (o *Odds) Wins(lots int) bool {
-	for losing := o.losing.Load(); losing > 0 && lots > 0; lots-- {
-		if rand.N[int32](allLots) < losing {
-			return false
-		}
-	}
-	return true
+// Chance is that of winning one lot. The zero value always wins.
+type Chance struct{ losing int32 }
+
+// NoChance never wins.
+var NoChance = Chance{allLots}
+
+// For returns the chance of a call that has waited so long in its socket. Any goroutine may call it.
+func (o *Odds) For(waited time.Duration) Chance {
+	late := min(max(waited-harmlessWait, 0)*allLots/(longestWait-harmlessWait), allLots-leastLots)
+	return Chance{max(o.losing.Load(), int32(late))}
 }
+
+// Wins draws a lot.
+func (c Chance) Wins() bool { return c.losing == 0 || rand.N[int32](allLots) >= c.losing }
 
 // Note takes a winner whose root had nothing under way. A root that floods thus worsens nobody else's odds.
 func (o *Odds) Note(isPlaced bool) {

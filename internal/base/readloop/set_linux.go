@@ -101,7 +101,7 @@ func (s *set) notePass(took, waited time.Duration, now time.Time) {
 		return
 	}
 	s.load = (s.load + float64(s.worked)/float64(elapsed)) / 2
-	s.delay = (s.delay + min(s.waited/time.Duration(s.passes), overdueWait)) / 2
+	s.delay = (s.delay + min(s.waited/time.Duration(s.passes), mostWait)) / 2
 	s.worked, s.waited, s.passes, s.judgedAt = 0, 0, 0, now
 	switch active, enough := int(s.active.Load()), int(s.load/easyLoad)+1; {
 	case s.load > fullLoad*float64(active):

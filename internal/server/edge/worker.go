@@ -29,7 +29,7 @@ func (w *worker) Proxying() *edgeproxy.Worker { return w.proxies }
 
 func (w *worker) Refusals() *intake.Refusals { return &w.refusals }
 
-func (w *worker) IsOverdue() bool { return w.loop.IsOverdue() }
+func (w *worker) Waited() time.Duration { return w.loop.Waited() }
 
 func (w *worker) Flush() time.Time {
 	now := w.loop.Now()

@@ -127,10 +127,10 @@ func (r *rig) serve(node uint64, w http.ResponseWriter) {
 	}
 }
 
-func (r *rig) Now() time.Time { return r.now }
-func (*rig) HasBacklog() bool { return false }
-func (*rig) IsOverdue() bool  { return false }
-func (r *rig) IsBusy() bool   { return r.busy }
+func (r *rig) Now() time.Time      { return r.now }
+func (*rig) HasBacklog() bool      { return false }
+func (*rig) Waited() time.Duration { return 0 }
+func (r *rig) IsBusy() bool        { return r.busy }
 
 func (r *rig) Post(do func()) bool {
 	r.posted <- do

@@ -115,29 +115,27 @@ func (d *Door) judge(now time.Time) {
 // used needs the lock.
 func (d *Door) used() int { return d.roots.Used() + d.unproven.Used() }
 
-// lotsFor returns how many lots the batch's effects must win, or false if all its new work must be refused.
-func (d *Door) lotsFor(batch *Batch) (lots int, ok bool) {
-	switch batch.Manner {
-	case Begun:
-		return 0, true
-	case Sole:
-		return 1, !batch.Conn.ShortensQueue(d.isStrained())
-	default:
-		if !d.isStrained() {
-			return 0, true
-		}
-		loop, onLoop := batch.Worker.(Refuser)
-		return 1, !onLoop || !loop.IsOverdue()
+// chanceOf returns that of the batch's new work.
+func (d *Door) chanceOf(batch *Batch) credit.Chance {
+	if batch.Manner == Begun {
+		return credit.Chance{}
 	}
+	isStrained := d.isStrained()
+	if batch.Manner == Sole && batch.Conn.ShortensQueue(isStrained) {
+		return credit.NoChance
+	}
+	if !isStrained {
+		return credit.Chance{}
+	}
+	// To refuse a sole call costs the edge half as much as to serve it, and its caller can send no other meanwhile.
+	if loop, onLoop := batch.Worker.(Refuser); onLoop && batch.Manner == Pipelined {
+		return d.odds.For(loop.Waited())
+	}
+	return d.odds.For(0)
 }
 
-// wins draws one more lot for a spawn, which is wasted if its effect is then refused.
-func (d *Door) wins(op framing.Op, lots int) bool {
-	if lots > 0 && op == framing.Spawn {
-		lots++
-	}
-	return d.odds.Wins(lots)
-}
+// wins draws two lots for a spawn, which is wasted if its effect is then refused.
+func wins(op framing.Op, c credit.Chance) bool { return c.Wins() && (op != framing.Spawn || c.Wins()) }
 
 // withinLimit needs the lock. The call's root has own under way. A root's only call competes only with others like
 // it, so it need not wait until a flood has drained.
@@ -158,7 +156,7 @@ func (d *Door) withinLimit(manner Manner, own int, now time.Time) bool {
 
 // AdmitsProxied decides on a proxied request before anything is spent on it. Its admission then comes as Begun.
 func (d *Door) AdmitsProxied(conn *connlimit.Conn) bool {
-	if conn.ShortensQueue(d.isStrained()) || !d.odds.Wins(1) {
+	if !d.chanceOf(&Batch{Manner: Sole, Conn: conn}).Wins() {
 		d.Refused.Add(1)
 		return false
 	}

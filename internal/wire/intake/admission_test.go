@@ -203,12 +203,12 @@ func TestWhatBringsALimit(t *testing.T) {
 
 type refuser struct {
 	readloop.Worker
-	refusals  Refusals
-	isOverdue bool
+	refusals Refusals
+	waited   time.Duration
 }
 
-func (r *refuser) IsOverdue() bool     { return r.isOverdue }
-func (r *refuser) Refusals() *Refusals { return &r.refusals }
+func (r *refuser) Waited() time.Duration { return r.waited }
+func (r *refuser) Refusals() *Refusals   { return &r.refusals }
 
 func TestALoopGathersTheRefusalsOfAPipelinedCallerIntoOneWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -234,17 +234,23 @@ func (d *Door) haveBacklog(periods int) {
 	}
 }
 
-func TestOverdueNewWorkIsRefusedUnreadButNotAfterOneStall(t *testing.T) {
+func TestMostNewWorkThatHasLainUnreadIsRefusedButNotAfterOneStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, loop := newCluster(), &refuser{isOverdue: true}
+		c, loop := newCluster(), &refuser{waited: time.Second}
 		effects, settlements := commits(0), &kind{op: framing.Settle}
+		offer := func() {
+			for range 1000 {
+				c.offer(effects, loop)
+				c.offer(settlements, loop)
+			}
+		}
 		c.door.haveBacklog(2)
-		c.offer(effects, loop)
+		if offer(); effects.refused > 0 {
+			t.Errorf("after a stall, effects got %+v", effects)
+		}
 		c.door.haveBacklog(1)
-		c.offer(effects, loop)
-		c.offer(settlements, loop)
-		if effects.refused != 1 || settlements.refused > 0 || len(c.queue) != 2 {
-			t.Errorf("two effects got %+v, and a settlement %+v", effects, settlements)
+		if offer(); effects.refused < 900 || effects.refused == 1000 || settlements.refused > 0 {
+			t.Errorf("effects got %+v, and settlements %+v", effects, settlements)
 		}
 	})
 }

@@ -23,8 +23,8 @@ type debt struct {
 // Refuser is the readloop.Worker of an edge.
 type Refuser interface {
 	Refusals() *Refusals
-	// IsOverdue is that of its loop.
-	IsOverdue() bool
+	// Waited is that of its loop.
+	Waited() time.Duration
 }
 
 func (d *Door) refuseAsBusy(b *Batch, t *Ticket) {
