@@ -1,10 +1,12 @@
 package client
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/rootfence/rootfence/api/apiv1"
+	"github.com/rootfence/rootfence/internal/wire/framing"
 )
 
 // A sweep holds the mutex that answers need, and every new call wakes it. A slow machine only lengthens the rest.
@@ -51,5 +53,32 @@ func TestAClientThatOnlyRevokesFollowsAHandover(t *testing.T) {
 		if time.Now().After(end) {
 			t.Fatal("the client stays with the former leader")
 		}
+	}
+}
+
+func TestOnlyAServerThatGivesAReasonToLeaveIsAvoided(t *testing.T) {
+	for body, wantAvoided := range map[string]bool{"": false, "a reason": true} {
+		arrived := make(chan struct{}, 1)
+		f, c := newFakeCluster(t, func(n *fakeNode) {
+			n.onRevoke = func(ctx context.Context, _ *apiv1.RevokeRequest) error {
+				arrived <- struct{}{}
+				<-ctx.Done()
+				return ctx.Err()
+			}
+		})
+		go func() {
+			_, _ = c.Revoke(t.Context(), &apiv1.RevokeRequest{Roots: []*apiv1.RootEpoch{{Root: "run", Epoch: 1}}})
+		}()
+		<-arrived
+		p := c.routes.Load().byName[f.nodes[0].name()].main
+		old := p.link.Load()
+		if _, err := old.receive(framing.Frame{Kind: framing.GoingAway, Body: []byte(body)}, nil); err != nil {
+			t.Fatal(err)
+		}
+		p.mu.Lock()
+		if avoided := p.dialAt != 0; avoided != wantAvoided || p.link.Load() == old {
+			t.Errorf("after %q the port is avoided: %t, and keeps its link: %t", body, avoided, p.link.Load() == old)
+		}
+		p.mu.Unlock()
 	}
 }

@@ -73,6 +73,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [A restore looks before it claims](restore-looks-first.md)
 - [A leader whose process has ended is not waited for](quick-failover.md)
 - [A leader with slow links hands over, and timeouts follow the round trips](slow-links.md)
+- [Leaders leave a starved machine](a-starved-machine.md)
 - [Leaving a silent host, and taking it back](leaving-and-returning.md)
 - [Entries wait beside the snapshot that they follow](entries-beside-a-snapshot.md)
 - [One setting orders the leaders' zones](leader-zones.md)
@@ -228,6 +229,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [The runners write to peers themselves](runners-write-to-peers.md)
 - [Why threads wait while cores idle](threads-wait-while-cores-idle.md)
 - [Edges in overload, and what a call costs them](edges-in-overload.md)
+- [Restarting edges fails no call](restarting-edges.md)
 - [Can an edge's cost be halved without changing its design?](cold-connections.md)
 - [An edge's loops have their own links, and run the proxy as a coroutine](edge-loops.md)
 - [Admission at an edge](admission.md)
