@@ -112,6 +112,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Services share a sink, on fixed trios](shared-sinks.md)
 - [Services share logs](services-share-logs.md)
 - [One round for each node](one-round-for-each-node.md)
+- [Where the authority's CPU goes](the-authoritys-cpu.md)
 - [Rounds are rarer on a crowded machine](rounds-on-a-crowded-machine.md)
 - [Page faults](page-faults.md)
 - [The proxy's speed, and refusing excess in the client](proxy-speed-and-excess.md)

@@ -79,3 +79,12 @@ But a node already samples how long the kernel keeps a woken thread waiting (`ho
 | sinks: rounds a second | 346 | 356 | 140 |
 | writes of Raft's frames | 770 | 734 | 550 |
 | cores, mean | 1.44 | 1.29 | 1.25 |
+
+A machine with room is not affected. These are cuts of the storm on eight cores, with the longer gaps off and on in turns.
+
+| effects a second | the sinks' threads wait, for each second that they run | the average wait, ms | the sinks' rounds a second | an effect's median, ms | a certificate's median, ms |
+|---|--:|--:|---|---|---|
+| 25,000 | 0.4 s | 0.06 | 495, 494 | 5.0, 4.9 | 6.3, 6.2 |
+| 110,000 | 1.0 s | 0.16 | 526, 512 | 7.8, 7.8 | 9.0, 8.9 |
+
+**The price at full size is not measured.** A round of 7.5 ms there has three times the work, and a fence may wait for that turn to end.

@@ -140,10 +140,11 @@ func (k *Keyring) isWhole(s *signer, t *Token, services []string) bool {
 // sameText takes the same time wherever two texts differ. They have one length, of at least eight bytes.
 // crypto/subtle compares byte by byte, which takes half as long as making all the MACs.
 func sameText(a, b []byte) bool {
-	word := binary.LittleEndian.Uint64
 	differs := word(a[len(a)-8:]) ^ word(b[len(a)-8:])
 	for ; len(a) >= 8 && len(b) >= 8; a, b = a[8:], b[8:] {
 		differs |= word(a) ^ word(b)
 	}
 	return differs == 0
 }
+
+func word(b []byte) uint64 { return binary.LittleEndian.Uint64(b) }

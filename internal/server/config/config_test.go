@@ -80,6 +80,9 @@ func TestPlacementSpreadsReplicasAndLeaders(t *testing.T) {
 			onMachine, addresses := map[string]int{}, map[string]bool{}
 			leaders, replicas := map[string]map[uint64]int{}, map[string]map[uint64]int{}
 			for _, n := range plan.Nodes {
+				if n.Authority && n.Runtime.HugePages != (c.services >= 4) {
+					t.Errorf("%s has the runtime settings %+v", n.Name, n.Runtime)
+				}
 				onMachine[n.Host]++
 				addresses[n.Listen], addresses[n.PeerListen] = true, true
 				pool := strings.Join(n.ServiceNames(), "")

@@ -70,7 +70,11 @@ func (p *Plan) place() error {
 	}
 	p.shareLogs()
 	for _, node := range p.Nodes {
-		node.Runtime = Runtime{TimerSlackMicros: timerSlackMicros, HugePages: len(node.Services) >= hugeHeapServices}
+		services := len(node.Services)
+		if node.Authority {
+			services = len(d.Services)
+		}
+		node.Runtime = Runtime{TimerSlackMicros: timerSlackMicros, HugePages: services >= hugeHeapServices}
 		if err := node.check(); err != nil {
 			return fmt.Errorf("node %s: %w", node.Name, err)
 		}
@@ -280,6 +284,7 @@ func (p *placer) addGroup(group *apiv1.Group, members []*nodeLoad) {
 const MaxClientPorts = 64
 
 // hugeHeapServices in one process make a heap so large that huge pages save more than their slow faults cost.
+// An authority node counts all the cluster's services.
 const hugeHeapServices = 4
 
 // timerSlackMicros lets the threads of a node wake together, which saves about a tenth of its CPU.

@@ -115,7 +115,7 @@ type Runtime struct {
 	TimerSlackMicros int `json:"timerSlackMicros,omitzero"`
 	// HugePages backs the heap with Linux's transparent huge pages, which took a busy node from 11.8 µs an effect to
 	// 9.4. It is off since a small process gains nothing, and waits longer at each fault. Turn it on for a node with a
-	// large heap, as `init` does for one with four or more services. See journal/throughput.md.
+	// large heap, as `init` does for a sink or an authority with four or more services. See journal/throughput.md.
 	HugePages bool `json:"hugePages,omitzero"`
 }
 

@@ -23,7 +23,8 @@ const minThreads = 6
 // tune applies the settings that the environment does not override, until ctx ends.
 func tune(ctx context.Context, c *config.Node, log *slog.Logger) {
 	settings := c.Runtime
-	if settings.HugePages {
+	limit, _ := tuning.MemoryLimit() // The node reports the error when it adopts the limit.
+	if settings.HugePages && hasRoomForHugePages(c.Authority, limit) {
 		const maxHugeHeap = 16 << 30
 		if err := tuning.UseHugePages(ctx, maxHugeHeap); err != nil {
 			log.Warn("running without huge pages, which costs more CPU", "error", err)
@@ -42,6 +43,13 @@ func tune(ctx context.Context, c *config.Node, log *slog.Logger) {
 	default:
 		tuning.PaceCollector(ctx)
 	}
+}
+
+// hasRoomForHugePages is false for an authority node with little memory. A mass revoke fills that to the collector's
+// limit, which leaves out the pages that are touched ahead of the heap.
+func hasRoomForHugePages(authority bool, limit int64) bool {
+	const leastLimit = 2 << 30
+	return !authority || limit == 0 || limit >= leastLimit
 }
 
 // threadsFor returns GOMAXPROCS for one of several nodes on a machine. Go's collector works on every idle thread, so

@@ -17,6 +17,14 @@ func TestThreadsFollowANodesShareOfItsMachine(t *testing.T) {
 	}
 }
 
+func TestAnAuthorityNodeWithLittleMemoryGoesWithoutHugePages(t *testing.T) {
+	for limit, want := range map[int64]bool{0: true, 300 << 20: false, 8 << 30: true} {
+		if hasRoomForHugePages(true, limit) != want || !hasRoomForHugePages(false, limit) {
+			t.Errorf("a limit of %d bytes is misjudged", limit)
+		}
+	}
+}
+
 func TestNeighboursShareAHost(t *testing.T) {
 	nodes := []*apiv1.Node{
 		{PeerAddress: "127.0.0.1:1"}, {PeerAddress: "[::1]:2"}, {PeerAddress: "localhost:3", Removed: true},
