@@ -65,7 +65,7 @@ But a node already samples how long the kernel keeps a woken thread waiting (`ho
 
 ## What was built
 
-- **The gaps grow with that wait,** from an average of 0.2 ms, up to three times their length. A round with one call still has no gap, and cuts and fences wait for no round.
+- **The gaps grow with that wait,** from an average of 0.1 ms, up to three times their length. A round with one call still has no gap, and cuts and fences wait for no round.
 - **A round's spawns make one request to their shard,** and every eight count as one more caller for the pace.
 - **A round's entry confirms its reads.** A majority acknowledges it after the reads came, which is all that the heartbeats showed. Only calls that wait for rounds do this, so a revoke's reads never wait for a disk.
 - **The spare follower steps in after twice the usual commit,** from 3 to 10 ms.
@@ -80,11 +80,22 @@ But a node already samples how long the kernel keeps a woken thread waiting (`ho
 | writes of Raft's frames | 770 | 734 | 550 |
 | cores, mean | 1.44 | 1.29 | 1.25 |
 
-A machine with room is not affected. These are cuts of the storm on eight cores, with the longer gaps off and on in turns.
+## Where the gaps begin to grow
 
-| effects a second | the sinks' threads wait, for each second that they run | the average wait, ms | the sinks' rounds a second | an effect's median, ms | a certificate's median, ms |
-|---|--:|--:|---|---|---|
-| 25,000 | 0.4 s | 0.06 | 495, 494 | 5.0, 4.9 | 6.3, 6.2 |
-| 110,000 | 1.0 s | 0.16 | 526, 512 | 7.8, 7.8 | 9.0, 8.9 |
+The first build began at a wait of 0.2 ms. These runs on eight cores compare that with 0.1 ms, and with gaps that never grow, in turns. Each row has about 300 certificates in the storm, and 40 in `real-fleet`.
 
-**The price at full size is not measured.** A round of 7.5 ms there has three times the work, and a fence may wait for that turn to end.
+| load | its average wait, ms | gaps grow from | rounds a second: authority; sinks | cores: authority; sinks | an effect's p50; p99, ms | a certificate's p50; p90, ms |
+|---|--:|---|---|---|---|---|
+| `real-fleet`, 20,000 a second | 0.4 | never | 567; 386 | 1.44; 2.32 | 56; 367 | 26.8; 55 |
+| | | 0.2 ms | 311; 188 | 1.39; 2.28 | 50; 294 | 19.8; 37 |
+| | | **0.1 ms** | 154; 142 | 1.24; 2.28 | 42; 160 | 17.1; 32 |
+| the storm, 110,000 | 0.2 | never | 70; 512 | 0.83; 3.29 | 9.0; 28 | 10.3; 17.7 |
+| | | 0.2 ms | 64; 409 | 0.83; 3.12 | 10.2; 29 | 11.9; 18.1 |
+| | | **0.1 ms** | 71; 209 | 0.85; 2.80 | 11.6; 28 | 9.2; 13.5 |
+| the storm, 25,000 | 0.06 | never | 74; 495 | 0.72; 1.83 | 5.0; 11 | 6.3; 8.4 |
+| | | 0.2 ms | 68; 494 | 0.69; 1.83 | 4.9; 10 | 6.2; 8.4 |
+
+So 0.1 ms was chosen, which is above the wait on a machine with room. On a moderately full one, it costs an effect's median 2.6 ms, and saves the sinks a seventh of their CPU.
+A sample counted for at most 4 ms in these runs, and counts for 2 in the product, so that one stall hardly moves a calm node's pace.
+
+We feared that a fence would wait behind the longer turns. The storm's rounds had three quarters of the full rate's effects, and its certificates were no later. `real-fleet` has not been compared in turns at full size.

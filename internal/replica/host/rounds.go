@@ -14,7 +14,7 @@ const (
 	// On a crowded machine, each round takes a processor from work that is waiting for one. So where threads usually
 	// wait longer than calmWait, the gaps grow in proportion, up to maxStretch times their length.
 	// See journal/rounds-on-a-crowded-machine.md.
-	calmWait, maxStretch = 200 * time.Microsecond, 3
+	calmWait, maxStretch = 100 * time.Microsecond, 3
 )
 
 // noteWait takes one sample of how long the machine has kept a thread from running. A stall counts for little.
