@@ -29,7 +29,7 @@ def shorten(name: str, rate: int) -> dict[str, object]:
 def print_timeline(logs: Path) -> None:
     lines = [line for log in logs.glob("authority*.log") for line in log.read_text().splitlines()]
     points = sorted(line.split()[2:] for line in lines if line.startswith("timeline authority.0 "))
-    for at, *figures in points[:8] + points[8::8][:4]:
+    for at, *figures in points[:6:2] + points[6::5][:6]:
         print(int(at) - int(points[0][0]), *(figure.partition("=")[2] for figure in figures), end="; ")
     print()
 
@@ -52,6 +52,7 @@ def main() -> None:
         print(name, *(f"{key}={found['measures'][key]:.4g}" for key in keys))
         stale = sum(sum(r["attempts"].values()) for r in found["refusals"] if "STALE_VIEW" in r["why"])
         print(f"failed={found['counts']['live_failed']} stale={stale} rebinds={found['counts']['rebinds_confirmed']}")
+        print(*(f"{r['why'][:48]} {r['failed']};" for r in found["refusals"] if r["failed"]))
         print(f"violations={len(found['violations'])}")
         print_timeline(cluster / "logs")
 

@@ -35,6 +35,8 @@ const (
 	// Fewer shares cost more CPU: see journal/ledger-memory.md.
 	unsavedShares = 5
 	tailShares    = 8
+	// A member that has been silent for answersWithin holds up no entry.
+	answersWithin = 500 * time.Millisecond
 )
 
 var checkpointKey = []byte{0, 'c'}
@@ -120,6 +122,17 @@ func (r *replica) planCheckpoint() {
 
 func (r *replica) checkpointsLag() bool {
 	return r.saving && r.unsavedBytes > r.node.withinShare(maxUnsavedBytes, 2)
+}
+
+func (l *leadership) StoreIsBehind() bool {
+	r := l.r
+	behind := r.saving && r.unsavedBytes >= r.dueBytes
+	r.eachFollower(func(p *peer, progress tracker.Progress) {
+		if !behind && r.now-p.heard < answersWithin && r.log.base() <= progress.Match {
+			behind = totalWeight(r.log.between(progress.Match, r.applied.index)) >= r.dueBytes
+		}
+	})
+	return behind
 }
 
 func (r *replica) addUnsaved(bytes int) {

@@ -89,6 +89,9 @@ type Leader interface {
 	LowOnDisk() bool
 	// NearReserve reports that a member will soon be low on disk if the Machines reserve more.
 	NearReserve() bool
+	// StoreIsBehind reports that a checkpoint is due while the last is still being written, or that a member which
+	// answers lacks a checkpoint's worth of entries. They all stay in memory, so large ones that can wait should.
+	StoreIsBehind() bool
 	// Suspect reports that most members have restarted together, so their disks may be old copies. It ends for the
 	// whole group with ClearSuspicion or an operator's vouch, and stays ended for as long as one member has the log.
 	Suspect() bool

@@ -146,6 +146,7 @@ func (reader) Round() bool                                                      
 func (reader) Suspect() bool                                                            { return false }
 func (reader) ClearSuspicion()                                                          {}
 func (reader) CheckpointSoon()                                                          {}
+func (reader) StoreIsBehind() bool                                                      { return false }
 func (reader) NearReserve() bool                                                        { return false }
 func (reader) LowOnDisk() bool                                                          { return false }
 func (reader) Propose([]byte, func(any))                                                {}

@@ -174,3 +174,17 @@ func TestARebindDoesNotPassACutThatWaitsForItsTurn(t *testing.T) {
 	w.Hold = nil
 	w.Want(rebind.Rebound(), reason.Revoked)
 }
+
+func TestTheEvidenceOfAMassRevokeWaitsForASlowStore(t *testing.T) {
+	w := coretest.NewWorld(t)
+	roots := runs(w, massRoots)
+	w.StoreIsBehind = true
+	calls := cutAll(w, roots)
+	w.Run(3 * time.Second)
+	pending := pendingRevokes(w)
+	w.Check(acknowledgedIn(calls) == massRoots, "%d are acknowledged", acknowledgedIn(calls))
+	w.Check(pending > massRoots/2 && pending < massRoots, "%d are pending", pending)
+	w.StoreIsBehind = false
+	w.Run(100 * time.Millisecond)
+	w.Check(pendingRevokes(w) == 0, "%d are still pending", pendingRevokes(w))
+}

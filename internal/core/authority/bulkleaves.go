@@ -31,11 +31,11 @@ const (
 	emptyLeafBytes = 600
 	// maxYield is how long evidence gives way to cuts in bulk. That bounds its delay, and never its rate.
 	maxYield = 1500 * time.Millisecond
-	// After a lot, the next waits restPerByte for each of its bytes, times the square of the node's crowding. So
-	// evidence and certificates take the cores that are idle, and under one for each shard where none are.
-	restPerByte, maxCrowding = 25 * time.Nanosecond, 5
-	// Lots go on without a partition that has answered nothing for silentAfter. One that answers, and lacks
-	// some leaf, holds up each lot for at most maxLotGap.
+	// After a lot, the next waits restPerByte for each of its bytes, times the cube of the node's crowding. So
+	// evidence and certificates take the cores that are idle, and a fraction of one where none are.
+	restPerByte, maxCrowding = 50 * time.Nanosecond, 2.3
+	// Lots go on without a partition that has answered nothing for silentAfter. One that answers and lacks
+	// some leaf, or a slow store, holds up each lot for at most maxLotGap.
 	silentAfter, maxLotGap = 500 * time.Millisecond, time.Second
 )
 
@@ -137,13 +137,16 @@ func (r *revoker) startLot(now replica.Instant) replica.Instant {
 	return wake
 }
 
-// nextLotDue waits until the last lot has been asked for everywhere, and no evidence waits for the log.
+// nextLotDue waits until the last lot has been asked for everywhere, and no evidence waits for the log or the store.
 func (r *revoker) nextLotDue() (due replica.Instant) {
 	if len(r.bulk.window.waiting) > 0 {
 		return replica.Never
 	}
 	if len(r.bulk.needed) == 0 {
 		due = r.drainedYieldUntil()
+	}
+	if r.leader.StoreIsBehind() {
+		due = max(due, r.bulk.begunAt+maxLotGap)
 	}
 	for _, l := range r.links.all {
 		if len(l.bulk.wanted) > 0 {
@@ -193,11 +196,11 @@ func (r *revoker) fillLot(now replica.Instant) {
 		}
 	}
 	crowding := r.crowding()
-	if len(r.cuts.waiting) > 0 {
+	if len(r.cuts.waiting) > 0 || r.leader.LowOnDisk() { // A member may be short of memory.
 		crowding = maxCrowding
 	}
 	if size > 0 {
-		b.begunAt, b.restUntil = now, now+time.Duration(float64(size)*crowding*crowding)*restPerByte
+		b.begunAt, b.restUntil = now, now+time.Duration(float64(size)*crowding*crowding*crowding)*restPerByte
 	}
 }
 

@@ -121,6 +121,7 @@ func (s *shard) Round() bool               { return true }
 func (s *shard) Suspect() bool             { return s.suspect }
 func (s *shard) ClearSuspicion()           { s.suspect = false }
 func (s *shard) CheckpointSoon()           {}
+func (s *shard) StoreIsBehind() bool       { return false }
 func (s *shard) NearReserve() bool         { return false }
 func (s *shard) LowOnDisk() bool           { return s.rig.lowOnDisk }
 func (s *shard) Read(ready func())         { s.rig.work = append(s.rig.work, ready) }

@@ -69,6 +69,8 @@ type World struct {
 	Hold        func(from, to *topology.Group, request proto.Message) bool
 	LowOnDisk   bool
 	NearReserve bool
+	// StoreIsBehind is what every leader says.
+	StoreIsBehind bool
 	// Intercept may take a reply between groups, to hand it over later.
 	Intercept func(request proto.Message, deliver func()) bool
 	// HoldJob may take a job that a group has offloaded, to run it later.
@@ -281,6 +283,9 @@ func (g *Group) Round() bool { return true }
 
 // CheckpointSoon implements replica.Leader.
 func (g *Group) CheckpointSoon() {}
+
+// StoreIsBehind implements replica.Leader.
+func (g *Group) StoreIsBehind() bool { return g.w.StoreIsBehind }
 
 // NearReserve implements replica.Leader.
 func (g *Group) NearReserve() bool { return g.w.NearReserve }

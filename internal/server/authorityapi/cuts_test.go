@@ -81,6 +81,7 @@ func (s *cuttingShard) Call(_ topology.GroupID, request proto.Message, o replica
 			out.Revocations = append(out.Revocations, s.pending(root.Root))
 		}
 		time.AfterFunc(waitSlice, func() { done(out, nil) })
+	case *pb.ListPermits: // A busy partition does not answer in time.
 	default:
 		done(&pb.Empty{}, nil)
 	}
@@ -152,4 +153,15 @@ func TestALargeRevokeDoesNotHoldEveryWaitOfEveryEpoch(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAMassRevokeWithAShortWaitDoesNotAlsoWaitForWhatItsPermitsAre(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, began := newCuttingShard(t), time.Now()
+		s.waits = []*apiv1.Wait{{Step: "permit", AttemptId: "attempt", Group: s.Map().Groups[0].Name}}
+		if s.revoke(t, 100, waitSlice, reason.Pending); time.Since(began) >= 2*waitSlice {
+			t.Errorf("the answer came after %v", time.Since(began))
+		}
+		time.Sleep(time.Minute)
+	})
 }

@@ -2,8 +2,8 @@ package authorityapi
 
 import "github.com/rootfence/rootfence/certificate"
 
-// fewCertificates is the most that a call may ask for, and not be a part of a mass revoke.
-const fewCertificates = 32
+// fewEpochs is the most that a call may name, and not be a part of a mass revoke.
+const fewEpochs = 32
 
 // renderPool has room for each of the certificates that may be made at once. Go has no priorities, and a shard's
 // goroutine would queue for a processor behind all of a mass revoke's.
@@ -19,7 +19,7 @@ func newRenderPool(size int) renderPool {
 
 // poolFor keeps a call for a few certificates from waiting behind the calls for many.
 func (a *Server) poolFor(certificates int) renderPool {
-	if certificates > fewCertificates {
+	if certificates > fewEpochs {
 		return a.bulkRenders
 	}
 	return a.renders

@@ -53,6 +53,17 @@ func (a *Server) explainWaits(ctx context.Context, states ...*apiv1.Revocation) 
 	return explained
 }
 
+// explainBriefly is explainWaits for a revoke that has waited so long. In a mass revoke some permit is always open and
+// the partitions are busy, so it must not keep a caller with a short wait from asking again.
+func (a *Server) explainBriefly(
+	ctx context.Context, wait time.Duration, states []*apiv1.Revocation,
+) []*apiv1.Revocation {
+	if len(states) > fewEpochs && wait < 2*explainTimeout {
+		return states
+	}
+	return a.explainWaits(ctx, states...)
+}
+
 // firstPermits returns, by attempt id, the first page of each partition that answers soon.
 func (a *Server) firstPermits(
 	ctx context.Context, partitions []*topology.Group, request *pb.ListPermits,
