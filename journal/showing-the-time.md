@@ -10,7 +10,7 @@ Every study of a revoke's steps needed a patch that wrote stamps to files, and a
 | option | why it was or was not taken |
 |---|---|
 | Prometheus's own histograms, with a label for the service | Each call would look up its labels, and write to shared memory. A thousand services would have half a million series, and the guard, which users import, would depend on the library. Not built |
-| a set of histograms for each node, passed down through the configurations | It avoids globals, which this code otherwise has none of. It would have changed the constructors of seven packages for figures that decide nothing. Not built |
+| a set of histograms for each node, passed down through the configurations | It avoids global state, as the rest of the code does. But it would have changed the constructors of seven packages for figures that decide nothing. Not built |
 | **fixed histograms for the process, written for a run of calls or for a sample** | Taken. A stamp is one line, and `base/timing` imports only the standard library |
 
 A loop adds each call to a `Tally`, which writes to the shared histogram only when the bucket changes. That takes 5.2 ns a call. A stopwatch's lap reads the clock, and takes 52 ns.
