@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rootfence/rootfence/api/apiv1"
 	"github.com/rootfence/rootfence/guard"
 	"github.com/rootfence/rootfence/ident"
@@ -28,8 +26,6 @@ type convoy struct {
 	request *request
 	// riders are in the order of the seats.
 	riders []rider
-	// leftOut has, by id, what a receipt lacks to be whole, for the calls that ask for that.
-	leftOut map[uint64]*apiv1.Receipt
 
 	// mu guards replies, which has those to the admissions that nobody has taken. Their taker holds unpacking.
 	mu, unpacking sync.Mutex
@@ -41,6 +37,8 @@ type convoy struct {
 type rider struct {
 	id      uint64
 	carrier ident.Carrier
+	// whole asks for a receipt with the fields that a batch leaves out.
+	whole bool
 }
 
 func (b *batch) addExternal(call *checkedCall) error {
@@ -60,15 +58,7 @@ func (b *batch) addExternal(call *checkedCall) error {
 	op.Carrier, op.Key, op.PayloadDigest = a.Carrier, codec.BytesOf(a.Key), a.PayloadDigest
 	op.Holder = codec.BytesOf(seat.Holder())
 	c.request.add(0, op, false)
-	c.riders = append(c.riders, rider{call.id, a.Carrier})
-	if call.whole {
-		if c.leftOut == nil {
-			c.leftOut = map[uint64]*apiv1.Receipt{}
-		}
-		c.leftOut[call.id] = &apiv1.Receipt{
-			Carrier: a.Carrier.String(), Service: h.name, Key: a.Key, PayloadDigest: slices.Clone(a.PayloadDigest),
-		}
-	}
+	c.riders = append(c.riders, rider{call.id, a.Carrier, call.whole})
 	if c.request.full() {
 		b.convoys = slices.Delete(b.convoys, at, at+1)
 		c.send()
@@ -147,17 +137,20 @@ func (c *convoy) appendReceipts(all []*apiv1.SinkAnswer, rows []committed, now t
 		r.hosted.meter.Note(now, func() traffic.Call {
 			return traffic.Call{Root: row.root, Carrier: c.riders[row.place].carrier}
 		})
-		all = append(all, c.makeWhole(answer))
+		c.makeWhole(receipt, row.place, &slabs.text)
+		all = append(all, answer)
 	}
 	return all
 }
 
-func (c *convoy) makeWhole(answer *apiv1.SinkAnswer) *apiv1.SinkAnswer {
-	if whole := c.leftOut[answer.Id]; whole != nil && answer.Receipt != nil {
-		proto.Merge(whole, answer.Receipt)
-		answer.Receipt = whole
+// makeWhole reads from the seat's admission what its receipt lacks, if the caller has asked for that.
+func (c *convoy) makeWhole(receipt *apiv1.Receipt, place int, text *[]byte) {
+	if r := &c.riders[place]; r.whole && receipt != nil {
+		admit, from := c.request.sent(place), len(*text)
+		*text = r.carrier.AppendID(*text)
+		receipt.Carrier, receipt.Service = codec.View((*text)[from:]), c.road.hosted.name
+		receipt.Key, receipt.PayloadDigest = codec.View(admit.Key), admit.PayloadDigest
 	}
-	return answer
 }
 
 // report takes the effects that have ended in the guard.
@@ -176,7 +169,8 @@ func (c *convoy) report(finished []guard.Finished) {
 			} else {
 				answer.Receipt, answer.Replayed = f.Response.Receipt, f.Response.Replayed
 			}
-			all = append(all, c.makeWhole(answer))
+			c.makeWhole(answer.Receipt, f.Index, &c.room.slabs().text)
+			all = append(all, answer)
 		}
 		return all
 	}

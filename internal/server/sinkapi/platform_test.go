@@ -166,6 +166,9 @@ func (c *caller) Answer(_ framing.Op, id uint64, encoded []byte) {
 	defer c.mu.Unlock()
 	if err == nil {
 		text := fmt.Sprintf("%d=%s%s", id, answer.Receipt.GetResult(), answer.Error.GetReason())
+		if r := answer.Receipt; r.GetKey() != "" {
+			text += fmt.Sprintf("(%s,%s,%s,%.2x)", r.Key, r.Service, r.Carrier, r.PayloadDigest)
+		}
 		c.unflushed = append(c.unflushed, text)
 	}
 }
@@ -202,7 +205,9 @@ func (s *station) offer(from *caller, inOrder bool, calls ...string) {
 	for i, text := range calls {
 		service, key, _ := strings.Cut(text, "/")
 		call := intake.Call{Ticket: intake.Ticket{Caller: from, ID: uint64(i + 1), Op: framing.Commit}}
-		var request proto.Message = &apiv1.CommitRequest{Token: s.keyring.Mint(carrier, []string{service}), Key: key}
+		var request proto.Message = &apiv1.CommitRequest{
+			Token: s.keyring.Mint(carrier, []string{service}), Key: key, WholeReceipt: key == "whole",
+		}
 		if service == "settle" {
 			permit := permitid.ID{Cluster: s.cluster, Service: "mail", Carrier: carrier, Key: []byte(key), Attempt: 1}
 			call.Op, request = framing.Settle, &apiv1.SettleRequest{Permit: permit.String(), Outcome: "committed"}
@@ -287,4 +292,20 @@ func TestNoCallJoinsAConvoyThatBeganUnderOtherSettings(t *testing.T) {
 		s.expectSent(t, "mail b!", "mail 1")
 		s.round()
 	})
+}
+
+func TestAnEmbeddedEffectsReceiptIsWholeOnlyIfItsCallerAsks(t *testing.T) {
+	// Before version 8 the guard settles in full, and the answer takes another way.
+	for _, version := range []topology.Version{topology.SeventhVersion, topology.EighthVersion} {
+		atStation(t, func(t *testing.T, s *station) {
+			var c caller
+			s.routes.Proto.ClusterVersion = uint32(version)
+			s.offer(&c, false, "mail/a", "mail/whole")
+			for range 2 {
+				s.round()
+				time.Sleep(50 * time.Millisecond)
+			}
+			c.expect(t, "1=a 2=whole(whole,mail,root/1/1,e3b0)")
+		})
+	}
 }
