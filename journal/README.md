@@ -125,6 +125,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [A ledger costs what it keeps in memory](ledger-memory.md)
 - [Young rows: most checkpoints only copy](young-rows.md)
 - [Young permits, and a direct road for the embedded guard](young-permits.md)
+- [One request for each partition and round, and what is left at the sinks](one-request-for-each-round.md)
 - [A start takes seconds, whatever the rate was](bounded-restart.md)
 - [Exporting a long ledger](ledger-export.md)
 - [On many machines](many-machines.md)
