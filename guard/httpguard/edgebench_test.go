@@ -58,10 +58,13 @@ func BenchmarkEdge(b *testing.B) {
 	var served atomic.Int64
 	sendTo := func(address string, security *tls.Config) func(int) bool {
 		conns := make(chan *bufio.ReadWriter, edgeCallers)
-		for range edgeCallers {
+		connect := func() *bufio.ReadWriter {
 			conn := must.Get(tls.Dial("tcp", address, security))
 			b.Cleanup(func() { conn.Close() })
-			conns <- bufio.NewReadWriter(bufio.NewReader(conn), bufio.NewWriter(conn))
+			return bufio.NewReadWriter(bufio.NewReader(conn), bufio.NewWriter(conn))
+		}
+		for range edgeCallers {
+			conns <- connect()
 		}
 		send := func(i int) bool {
 			conn := <-conns
@@ -73,7 +76,11 @@ func BenchmarkEdge(b *testing.B) {
 			}.text())
 			_ = conn.Flush() // A failure shows as a missing answer.
 			answer, err := http.ReadResponse(conn.Reader, nil)
-			return err == nil && answer.Body.Close() == nil && answer.StatusCode == http.StatusOK && served.Add(1) > 0
+			isRead := err == nil && answer.Body.Close() == nil
+			if !isRead || answer.Close { // An edge asks each caller to connect again after a while.
+				conn = connect()
+			}
+			return isRead && answer.StatusCode == http.StatusOK && served.Add(1) > 0
 		}
 		var warming sync.WaitGroup // An edge soon closes a connection that has shown no token.
 		for range 100 {
