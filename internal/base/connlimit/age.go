@@ -30,7 +30,7 @@ func (c *Conn) ShouldLeave() bool {
 		p.partedAt.Store(p.now() + 1)
 		return true
 	}
-	return c.heardAt.Load() > c.leaveAt
+	return c.heardAt.Load() > c.leaveAt && c.pool.hasSpareTime()
 }
 
 // Part makes ShouldLeave true for all connections. It returns when no call has come for quiet, or after limit.

@@ -11,15 +11,18 @@ import (
 // server is. Only answers that take no time at all keep its connections open and empty its queue.
 const (
 	// A call has come from a queue if it follows the last answer within atOnce, besides the round trip.
-	atOnce = 10 * time.Millisecond
+	atOnce = 20 * time.Millisecond
 	// A caller is hasty if it hangs up within hastyWithin of its call. One that a slow upstream has outlasted is not.
 	hastyWithin = 250 * time.Millisecond
 	// Some pool is stuck if, within that time again, there are stuckHangUps hasty callers and one for each stuckPart
 	// connections. stuckKnown of them must have had a valid token or key, so that strangers cannot bring it about.
 	stuckHangUps, stuckPart, stuckKnown = 8, 256, 4
-	// Calls from queues are then refused for stuckFor. A balancer's connections look the same, so each connection
-	// is refused for only that long, and then served for twice as long.
-	stuckFor = 500 * time.Millisecond
+	// Calls from queues are then refused for stuckFor. That doubles, up to longestStuck, each time that a pool is stuck
+	// again within longestStuck, since each time costs it connections.
+	stuckFor, longestStuck = 500 * time.Millisecond, 4 * time.Second
+	// A balancer's connections look like those of a pool with a queue. So a connection is refused for at most refuseFor,
+	// and then served for twice as long.
+	refuseFor = 500 * time.Millisecond
 )
 
 // haste follows a pool's hasty callers. Its times are on the pool's clock.
@@ -30,13 +33,16 @@ type haste struct {
 	mu             sync.Mutex
 	since          int64
 	hangUps, known int
+	// The last refusals were to last so long, and to end at endsAt.
+	lasts  time.Duration
+	endsAt int64
 }
 
 // followsAtOnce reports that the caller sent its last bytes as soon as it had heard from the server.
-func (c *Conn) followsAtOnce() bool {
+func (c *Conn) followsAtOnce(isPresumed bool) bool {
 	socket, ok := c.Conn.(interface{ Silence() (time.Duration, bool) })
-	if !ok {
-		return false
+	if !ok || isPresumed {
+		return ok
 	}
 	silence, isKnown := socket.Silence()
 	return isKnown && silence < atOnce
@@ -55,14 +61,22 @@ func (p *Pool) hasStuckCallers() bool {
 // ShortensQueue is for new work on a connection that carries one call at a time. It reports that the call should be
 // refused, since it has queued in a pool that is stuck, or that an overloaded server would soon leave stuck.
 func (c *Conn) ShortensQueue(isOverloaded bool) bool {
-	if c == nil || !isOverloaded && !c.pool.hasStuckCallers() || !c.followsAtOnce() {
+	if c == nil {
 		return false
 	}
+	isStuck := c.pool.hasStuckCallers()
+	if !isStuck && !isOverloaded {
+		return false
+	}
+	// A client in that state may be too busy to follow at once, and one served call would cost it the new connection.
 	now := c.pool.now()
-	if from := c.refusedFrom.Load(); from == 0 || time.Duration(now-from) >= 3*stuckFor {
+	if isNew := time.Duration(now-c.startedAt.Load()) < refuseFor; !c.followsAtOnce(isStuck && isNew) {
+		return false
+	}
+	if from := c.refusedFrom.Load(); from == 0 || time.Duration(now-from) >= 3*refuseFor {
 		c.refusedFrom.Store(now)
 	}
-	return time.Duration(now-c.refusedFrom.Load()) < stuckFor
+	return time.Duration(now-c.refusedFrom.Load()) < refuseFor
 }
 
 // NoteHangUp says that the caller left so long before the answer to such a call, which may have shown who it is.
@@ -86,7 +100,14 @@ func (c *Conn) NoteHangUp(ago time.Duration) {
 	if !c.Anonymous() {
 		h.known++
 	}
-	if h.hangUps++; h.hangUps >= enough && h.known >= stuckKnown {
-		h.stuckUntil.Store(now + int64(stuckFor))
+	if h.hangUps++; h.hangUps < enough || h.known < stuckKnown {
+		return
 	}
+	if rested := time.Duration(now - h.endsAt); h.lasts == 0 || rested > longestStuck {
+		h.lasts = stuckFor
+	} else if rested > 0 {
+		h.lasts = min(2*h.lasts, longestStuck)
+	}
+	h.endsAt = now + int64(h.lasts)
+	h.stuckUntil.Store(h.endsAt)
 }

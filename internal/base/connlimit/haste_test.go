@@ -28,12 +28,36 @@ func TestOnlyCallsFromAQueueAreRefusedAndOnlyWhileCallersHangUp(t *testing.T) {
 		p := largePool()
 		queued, unhurried := add(p, 1, 1, Caller{})[0], add(p, 1, 1, Caller{})[0]
 		unhurried.Conn.(*socket).silence = atOnce
+		time.Sleep(refuseFor)
 		if hangUp(p, stuckHangUps, Caller{Name: "root"}, time.Millisecond); !queued.ShortensQueue(false) ||
 			unhurried.ShortensQueue(false) {
 			t.Error("the wrong call is refused")
 		}
+		fresh := add(p, 1, 1, Caller{})[0]
+		fresh.Conn.(*socket).silence = atOnce
+		if _, _ = fresh.Read(nil); !fresh.ShortensQueue(false) {
+			t.Error("a new connection's call is served")
+		}
 		if time.Sleep(stuckFor); add(p, 1, 1, Caller{})[0].ShortensQueue(false) {
 			t.Error("calls are still refused")
+		}
+	})
+}
+
+func TestAPoolThatIsSoonStuckAgainIsRefusedForLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := largePool()
+		refusedFor := func(rest time.Duration) (lasted time.Duration) {
+			time.Sleep(rest)
+			hangUp(p, stuckHangUps, Caller{Name: "root"}, time.Millisecond)
+			for ; p.hasStuckCallers(); lasted += stuckFor {
+				time.Sleep(stuckFor)
+			}
+			return lasted
+		}
+		got := []time.Duration{refusedFor(0), refusedFor(time.Second), refusedFor(time.Minute)}
+		if got[0] != stuckFor || got[1] != 2*stuckFor || got[2] != stuckFor {
+			t.Errorf("calls were refused for %v", got)
 		}
 	})
 }
@@ -43,7 +67,7 @@ func TestACallerThatKeepsHangingUpCannotShutABalancerOut(t *testing.T) {
 		p, refused := largePool(), 0
 		balancer := add(p, 1, 1, Caller{})[0]
 		for range 300 {
-			if hangUp(p, stuckHangUps, Caller{Name: "root"}, stuckFor/10); balancer.ShortensQueue(false) {
+			if hangUp(p, stuckHangUps, Caller{Name: "root"}, refuseFor/10); balancer.ShortensQueue(false) {
 				refused++
 			}
 		}

@@ -15,12 +15,9 @@ const (
 	minProcessors      = 4
 	// shortDivisor divides that while the pool is short, since the callers that it closes may come straight back.
 	shortDivisor = 4
-	// A handshake costs as much as twenty calls. So once calls wait for longer than easyDelay, the rate and the burst
-	// fall in proportion, but to no less than a busyDivisor of theirs.
-	easyDelay, busyDivisor = 4 * time.Millisecond, 32
 	// startsAtOnce may start together after a quiet time.
-	startsAtOnce = 64
-	startTick    = time.Millisecond
+	startsAtOnce, leastAtOnce = 64, 2
+	startTick                 = time.Millisecond
 )
 
 // StartsForProcessors returns a rate of new connections whose handshakes take a small part of this process's CPU.
@@ -30,12 +27,13 @@ func StartsForProcessors() int { return startsPerProcessor * max(minProcessors, 
 // newest connection goes first, so that a newcomer does not wait behind a flood from its own machine.
 type startQueue struct {
 	perSecond rate.Limit
-	delay     func() time.Duration
 
 	mu         sync.Mutex
 	limiter    *rate.Limiter
 	shortUntil time.Time
-	byAddress  map[string]*waitingAddress
+	// spare is nil unless the server has asked for it.
+	spare     *spareTime
+	byAddress map[string]*waitingAddress
 	// turns has each *waitingAddress, the next one first. ticking is set while a call of tick is due.
 	turns   list.List
 	ticking bool
@@ -58,10 +56,6 @@ func newStartQueue(perSecond int) *startQueue {
 		byAddress: map[string]*waitingAddress{},
 	}
 }
-
-// GiveWay leaves new connections only the time that calls do not need. delay returns how long those wait to be read.
-// It must come before the first connection, and the pool must have StartsPerSecond.
-func (p *Pool) GiveWay(delay func() time.Duration) { p.starts.delay = delay }
 
 // slow lowers the rate for a while.
 func (q *startQueue) slow() {
@@ -126,10 +120,9 @@ func (q *startQueue) startDue() {
 	if now.Before(q.shortUntil) {
 		limit /= shortDivisor
 	}
-	if q.delay != nil {
-		divisor := min(max(float64(q.delay())/float64(easyDelay), 1), busyDivisor)
-		limit = min(limit, q.perSecond/rate.Limit(divisor))
-		q.limiter.SetBurstAt(now, int(startsAtOnce/divisor))
+	if q.spare != nil {
+		limit = min(limit, q.spare.rate(q.perSecond, now))
+		q.limiter.SetBurstAt(now, max(int(startsAtOnce*limit/q.perSecond), leastAtOnce))
 	}
 	q.limiter.SetLimitAt(now, limit)
 	for q.turns.Len() > 0 && q.limiter.TokensAt(now) >= 1 {

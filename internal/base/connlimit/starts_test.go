@@ -93,17 +93,47 @@ func TestAShortPoolStartsFewerAndNoneThatItHasClosed(t *testing.T) {
 	})
 }
 
-func TestAnOverloadedServerStartsFewerConnections(t *testing.T) {
+func TestNewConnectionsGetTheTimeThatCallsLeaveAndAPartOfTheRest(t *testing.T) {
+	defer func(real func() time.Duration) { processorTime = real }(processorTime)
+	for name, c := range map[string]struct {
+		delay time.Duration
+		cores float64
+		want  int64
+	}{
+		"calls wait little":      {easyDelay, 0, 320},
+		"they wait long":         {8 * easyDelay, 0, 40},
+		"on a large machine too": {8 * easyDelay, 1, startsPerBusySecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				began := time.Now()
+				processorTime = func() time.Duration { return time.Duration(c.cores * float64(time.Since(began))) }
+				p := New(Limits{Connections: 1000, AnonymousBytes: 1 << 20, StartsPerSecond: 320})
+				p.GiveWay(func() time.Duration { return c.delay })
+				started := startAll(add(p, 800, 1, Caller{}))
+				time.Sleep(time.Second)
+				synctest.Wait()
+				started.Store(0)
+				time.Sleep(time.Second)
+				wantAbout(t, started, c.want+1)
+				time.Sleep(time.Minute)
+			})
+		})
+	}
+}
+
+func TestNoConnectionEndsForItsAgeWhileNewOnesWouldWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var delay atomic.Int64
-		delay.Store(int64(8 * easyDelay))
-		p := New(Limits{Connections: 1000, AnonymousBytes: 1 << 20, StartsPerSecond: 320})
-		p.GiveWay(func() time.Duration { return time.Duration(delay.Load()) })
-		started := startAll(add(p, 500, 1, Caller{}))
-		time.Sleep(time.Second)
-		wantAbout(t, started, (startsAtOnce+320)/8)
-		delay.Store(0)
-		time.Sleep(2 * time.Second)
-		wantAbout(t, started, 500)
+		p := New(Limits{Connections: 8, AnonymousBytes: 1 << 20, StartsPerSecond: 320, MaxAge: time.Second})
+		delay := time.Second
+		p.GiveWay(func() time.Duration { return delay })
+		c := add(p, 1, 1, Caller{})[0]
+		time.Sleep(time.Minute)
+		if timeRead(c); c.ShouldLeave() {
+			t.Error("an overloaded server sends its caller away")
+		}
+		if delay = 0; !c.ShouldLeave() {
+			t.Error("the connection never ends")
+		}
 	})
 }
