@@ -78,6 +78,8 @@ var spareArrivals = sync.Pool{New: func() any { return new(arrival) }}
 func (c *frameConn) run() {
 	defer c.conn.Close()
 	defer c.hangUp()
+	// Only a loop knows how long calls wait, and thousands of goroutines would leave it no time.
+	c.limited.Lend(readloop.Pipelined, c.takeArrived)
 	for c.readFull(c.header[:]) {
 		a := spareArrivals.Get().(*arrival)
 		whole, err := c.readBody(a)
