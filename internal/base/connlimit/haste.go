@@ -20,8 +20,8 @@ const (
 	// Calls from queues are then refused for stuckFor. That doubles, up to longestStuck, each time that a pool is stuck
 	// again within longestStuck, since each time costs it connections.
 	stuckFor, longestStuck = 500 * time.Millisecond, 4 * time.Second
-	// A balancer's connections look like those of a pool with a queue. So a connection is refused for at most refuseFor,
-	// and then served for twice as long.
+	// A balancer's connections look like those of a pool with a queue. So a connection is refused for at most
+	// refuseFor, and then served for twice as long.
 	refuseFor = 500 * time.Millisecond
 )
 

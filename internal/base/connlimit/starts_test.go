@@ -94,7 +94,7 @@ func TestAShortPoolStartsFewerAndNoneThatItHasClosed(t *testing.T) {
 }
 
 func TestNewConnectionsGetTheTimeThatCallsLeaveAndAPartOfTheRest(t *testing.T) {
-	defer func(real func() time.Duration) { processorTime = real }(processorTime)
+	defer func(own func() time.Duration) { processorTime = own }(processorTime)
 	for name, c := range map[string]struct {
 		delay time.Duration
 		cores float64
