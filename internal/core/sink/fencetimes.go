@@ -21,7 +21,8 @@ func (r *role) timeFences(items []*pb.FeedItem, arrived replica.Instant) {
 	now := r.leader.Now()
 	for _, item := range items {
 		if root := item.Fence.GetRoot(); root != nil && r.fenceTimes.Get(viewRoot(root)) == nil {
-			r.fenceTimes.Put(ident.Root(root), &fenceTimes{arrived: arrived, applied: now, drained: now})
+			// A leaf that was begun earlier may be the one that closes it.
+			r.fenceTimes.Put(ident.Root(root), &fenceTimes{arrived, now, now, now})
 		}
 	}
 }
