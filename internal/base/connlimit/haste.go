@@ -23,16 +23,22 @@ const (
 	// A balancer's connections look like those of a pool with a queue. So a connection is refused for at most
 	// refuseFor, and then served for twice as long.
 	refuseFor = 500 * time.Millisecond
+	// A first call always follows its handshake at once. So one in sparedPart is served, or a caller that opens
+	// a connection for each call would be shut out.
+	sparedPart = 8
 )
 
 // haste follows a pool's hasty callers. Its times are on the pool's clock.
 type haste struct {
 	// stuckUntil is 0 once it has passed, so that a call need not read the clock.
 	stuckUntil atomic.Int64
+	// firsts counts the calls that would have been their connections' first refusals.
+	firsts atomic.Uint32
 
 	mu             sync.Mutex
 	since          int64
 	hangUps, known int
+	suspects       suspects
 	// The last refusals were to last so long, and to end at endsAt.
 	lasts  time.Duration
 	endsAt int64
@@ -60,11 +66,12 @@ func (p *Pool) hasStuckCallers() bool {
 
 // ShortensQueue is for new work on a connection that carries one call at a time. It reports that the call should be
 // refused, since it has queued in a pool that is stuck, or that an overloaded server would soon leave stuck.
-func (c *Conn) ShortensQueue(isOverloaded bool) bool {
+// root returns the root that the call's token names, or "". A caller that lies there only keeps its own queue.
+func (c *Conn) ShortensQueue(isOverloaded bool, root func() string) bool {
 	if c == nil {
 		return false
 	}
-	isStuck := c.pool.hasStuckCallers()
+	isStuck := c.pool.hasStuckCallers() && c.isSuspect(root())
 	if !isStuck && !isOverloaded {
 		return false
 	}
@@ -73,10 +80,19 @@ func (c *Conn) ShortensQueue(isOverloaded bool) bool {
 	if isNew := time.Duration(now-c.startedAt.Load()) < refuseFor; !c.followsAtOnce(isStuck && isNew) {
 		return false
 	}
-	if from := c.refusedFrom.Load(); from == 0 || time.Duration(now-from) >= 3*refuseFor {
+	if from := c.refusedFrom.Load(); from == 0 && c.pool.haste.firsts.Add(1)%sparedPart == 0 {
+		return false
+	} else if from == 0 || time.Duration(now-from) >= 3*refuseFor {
 		c.refusedFrom.Store(now)
 	}
 	return time.Duration(now-c.refusedFrom.Load()) < refuseFor
+}
+
+func (c *Conn) isSuspect(root string) bool {
+	h := &c.pool.haste
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.suspects.has(c.host, root, c.pool.now())
 }
 
 // NoteHangUp says that the caller left so long before the answer to such a call, which may have shown who it is.
@@ -89,15 +105,19 @@ func (c *Conn) NoteHangUp(ago time.Duration) {
 		return
 	}
 	p.mu.Lock()
-	enough := max(stuckHangUps, p.known.count/stuckPart)
+	enough, caller := max(stuckHangUps, p.known.count/stuckPart), Caller{}
+	if !c.Anonymous() {
+		caller = c.owner.caller
+	}
 	p.mu.Unlock()
 	h := &p.haste
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if time.Duration(now-h.since) > hastyWithin {
 		h.since, h.hangUps, h.known = now, 0, 0
+		h.suspects.beginCount(now)
 	}
-	if !c.Anonymous() {
+	if h.suspects.add(c.host, caller, now); !c.Anonymous() {
 		h.known++
 	}
 	if h.hangUps++; h.hangUps < enough || h.known < stuckKnown {

@@ -21,6 +21,8 @@ func hangUp(p *Pool, callers int, caller Caller, after time.Duration) {
 	}
 }
 
+func of(root string) func() string { return func() string { return root } }
+
 func largePool() *Pool { return New(Limits{Connections: 1 << 14, AnonymousBytes: 1 << 20}) }
 
 func TestOnlyCallsFromAQueueAreRefusedAndOnlyWhileCallersHangUp(t *testing.T) {
@@ -29,16 +31,16 @@ func TestOnlyCallsFromAQueueAreRefusedAndOnlyWhileCallersHangUp(t *testing.T) {
 		queued, unhurried := add(p, 1, 1, Caller{})[0], add(p, 1, 1, Caller{})[0]
 		unhurried.Conn.(*socket).silence = atOnce
 		time.Sleep(refuseFor)
-		if hangUp(p, stuckHangUps, Caller{Name: "root"}, time.Millisecond); !queued.ShortensQueue(false) ||
-			unhurried.ShortensQueue(false) {
+		if hangUp(p, stuckHangUps, Caller{Name: "root"}, time.Millisecond); !queued.ShortensQueue(false, of("root")) ||
+			unhurried.ShortensQueue(false, of("root")) {
 			t.Error("the wrong call is refused")
 		}
 		fresh := add(p, 1, 1, Caller{})[0]
 		fresh.Conn.(*socket).silence = atOnce
-		if _, _ = fresh.Read(nil); !fresh.ShortensQueue(false) {
+		if _, _ = fresh.Read(nil); !fresh.ShortensQueue(false, of("root")) {
 			t.Error("a new connection's call is served")
 		}
-		if time.Sleep(stuckFor); add(p, 1, 1, Caller{})[0].ShortensQueue(false) {
+		if time.Sleep(stuckFor); add(p, 1, 1, Caller{})[0].ShortensQueue(false, of("root")) {
 			t.Error("calls are still refused")
 		}
 	})
@@ -67,7 +69,7 @@ func TestACallerThatKeepsHangingUpCannotShutABalancerOut(t *testing.T) {
 		p, refused := largePool(), 0
 		balancer := add(p, 1, 1, Caller{})[0]
 		for range 300 {
-			if hangUp(p, stuckHangUps, Caller{Name: "root"}, refuseFor/10); balancer.ShortensQueue(false) {
+			if hangUp(p, stuckHangUps, Caller{Name: "root"}, refuseFor/10); balancer.ShortensQueue(false, of("root")) {
 				refused++
 			}
 		}
@@ -88,9 +90,48 @@ func TestHangUpsThatShowNoStuckPool(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			p := largePool()
-			if happen(p); add(p, 1, 1, Caller{})[0].ShortensQueue(false) {
+			if happen(p); add(p, 1, 1, Caller{})[0].ShortensQueue(false, of("root")) {
 				t.Errorf("hang-ups %s get a call refused", name)
 			}
 		})
 	}
+}
+
+func TestHangUpsGetOnlyTheirOwnAddressAndRootRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		hasty        []Caller
+		refusesOther bool
+	}{
+		"one root":   {[]Caller{{Name: "a"}}, false},
+		"many roots": {[]Caller{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}}, true},
+		"a key":      {[]Caller{{Name: "guard", IsKey: true}}, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := largePool()
+			for _, caller := range c.hasty {
+				hangUp(p, stuckHangUps, caller, time.Millisecond)
+			}
+			refuses := func(host byte, root string) bool {
+				return add(p, 1, host, Caller{})[0].ShortensQueue(false, of(root))
+			}
+			own, other, elsewhere := refuses(1, "a"), refuses(1, "other"), refuses(2, "a")
+			if !own || other != c.refusesOther || elsewhere {
+				t.Errorf("%s: refused are its root %v, another %v, another address %v", name, own, other, elsewhere)
+			}
+		})
+	}
+}
+
+func TestACallerWithAConnectionForEachCallIsNotShutOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, served := largePool(), 0
+		for _, c := range add(p, 10*sparedPart, 1, Caller{}) {
+			if time.Sleep(time.Second); !c.ShortensQueue(true, of("root")) {
+				served++
+			}
+		}
+		if served != 10 {
+			t.Errorf("an overloaded server took %d of %d calls", served, 10*sparedPart)
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/rootfence/rootfence/internal/base/credit"
 	"github.com/rootfence/rootfence/internal/wire/framing"
 	"github.com/rootfence/rootfence/reason"
+	"github.com/rootfence/rootfence/token"
 )
 
 // This file has the limit of an edge as a whole. It begins when most leaders answer late.
@@ -115,13 +116,13 @@ func (d *Door) judge(now time.Time) {
 // used needs the lock.
 func (d *Door) used() int { return d.roots.Used() + d.unproven.Used() }
 
-// chanceOf returns that of the batch's new work.
-func (d *Door) chanceOf(batch *Batch) credit.Chance {
+// chanceOf returns that of the batch's new work. soleToken is called only for a Sole call, and seldom.
+func (d *Door) chanceOf(batch *Batch, soleToken func() string) credit.Chance {
 	if batch.Manner == Begun {
 		return credit.Chance{}
 	}
 	isStrained := d.isStrained()
-	if batch.Manner == Sole && batch.Conn.ShortensQueue(isStrained) {
+	if batch.Manner == Sole && batch.Conn.ShortensQueue(isStrained, func() string { return rootIn(soleToken()) }) {
 		return credit.NoChance
 	}
 	if !isStrained {
@@ -132,6 +133,20 @@ func (d *Door) chanceOf(batch *Batch) credit.Chance {
 		return d.odds.For(loop.Waited())
 	}
 	return d.odds.For(0)
+}
+
+// rootIn returns "" for a malformed token.
+func rootIn(text string) string {
+	parsed, err := token.Parse(text)
+	if err != nil {
+		return ""
+	}
+	return parsed.Carrier.Birth.String()
+}
+
+func (b *Batch) soleToken() string {
+	text, _ := b.Calls[0].Credential()
+	return string(text)
 }
 
 // wins draws two lots for a spawn, which is wasted if its effect is then refused.
@@ -155,8 +170,9 @@ func (d *Door) withinLimit(manner Manner, own int, now time.Time) bool {
 }
 
 // AdmitsProxied decides on a proxied request before anything is spent on it. Its admission then comes as Begun.
-func (d *Door) AdmitsProxied(conn *connlimit.Conn) bool {
-	if !d.chanceOf(&Batch{Manner: Sole, Conn: conn}).Wins() {
+// findToken returns the request's token, or "".
+func (d *Door) AdmitsProxied(conn *connlimit.Conn, findToken func() string) bool {
+	if !d.chanceOf(&Batch{Manner: Sole, Conn: conn}, findToken).Wins() {
 		d.Refused.Add(1)
 		return false
 	}

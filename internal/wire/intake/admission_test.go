@@ -164,7 +164,8 @@ func TestOnlyARootThatFloodsIsRefused(t *testing.T) {
 		flood.isOneRoot = true
 		c.overload(flood, others)
 		c.run(3*time.Second, flood, others)
-		if others.refused > 0 || flood.refused == 0 || c.longest > 2*credit.LateAfter || !c.door.AdmitsProxied(nil) {
+		if others.refused > 0 || flood.refused == 0 || c.longest > 2*credit.LateAfter ||
+			!c.door.AdmitsProxied(nil, nil) {
 			t.Errorf("the flood got %+v, and the others %+v after up to %v", flood, others, c.longest)
 		}
 	})
@@ -282,10 +283,10 @@ func TestCallsFromAQueueAreRefusedOnlyWhileThereIsABacklog(t *testing.T) {
 		socket, _ := net.Pipe()
 		r := newRig()
 		conn := r.pool.Add(hurried{socket})
-		if r.door.haveBacklog(3); r.door.AdmitsProxied(conn) || !r.door.AdmitsProxied(r.connect()) {
+		if r.door.haveBacklog(3); r.door.AdmitsProxied(conn, nil) || !r.door.AdmitsProxied(r.connect(), nil) {
 			t.Error("the wrong call is refused")
 		}
-		if time.Sleep(time.Second); !r.door.AdmitsProxied(conn) {
+		if time.Sleep(time.Second); !r.door.AdmitsProxied(conn, nil) {
 			t.Error("the call is still refused")
 		}
 	})
