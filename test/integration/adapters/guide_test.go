@@ -21,12 +21,12 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func TestGuide(t *testing.T) {
+func TestTheReadmesAgentRunsAgainstItsCluster(t *testing.T) {
 	t.Parallel()
-	guides.Run(t, "docs/guides/agents.md")
+	guides.Run(t, "README.md")
 }
 
-func TestTheReadmeShowsTheAgentThatTheGuideRuns(t *testing.T) {
+func TestTheReadmeShowsTheAgentThatItRuns(t *testing.T) {
 	read := func(path string) string { return string(must.Get(os.ReadFile(filepath.Join(guides.Root(t), path)))) }
 	if !strings.Contains(read("README.md"), "```js\n"+read("examples/agents/triage.mjs")+"```") {
 		t.Error("README.md's sample differs from examples/agents/triage.mjs")
