@@ -67,3 +67,42 @@ func TestOnlyAForgetfulUpstreamsMemoryIsUsedAgain(t *testing.T) {
 		must.Do(t, g.Close(t.Context()))
 	}
 }
+
+// echo answers each act with its payload, which it does not read afterwards.
+type echo struct {
+	guard.Upstream
+	acted chan *guard.Seat
+}
+
+func (echo) Act(_ context.Context, _ guard.Attempt, payload []byte) (guard.Result, error) {
+	return guard.Result{Body: payload}, nil
+}
+
+func (echo) KeepsNoAttempt()           {}
+func (e echo) Settle(s *guard.Seat)    { e.acted <- s }
+func (echo) Permit(*guard.Seat) string { return "" }
+
+// A node encodes a receipt after its seat has retired, and perhaps been taken by another caller.
+func TestAResultThatIsAPartOfItsPayloadOutlastsItsSeat(t *testing.T) {
+	e, g := echo{acted: make(chan *guard.Seat)}, newGuard(&fakeSink{})
+	p := guard.NewPipeline(g, e)
+	var results [][]byte
+	for n := range 50 {
+		var c guard.Convoy
+		var burst guard.Burst
+		c.Begin(t.Context(), p, e, nil)
+		seat := must.Get(p.Seat(&token.Token{}, "token", "key", fmt.Append(nil, 100+n)))
+		c.Add(seat)
+		c.Start()
+		seat.Permitted(uint64(n+1), "id", nil, &burst)
+		burst.Flush()
+		results = append(results, (<-e.acted).Result().Body)
+		guard.Retire([]*guard.Seat{seat})
+	}
+	for n, result := range results {
+		if string(result) != fmt.Sprint(100+n) {
+			t.Fatalf("the effect with the payload %d is answered with %s", 100+n, result)
+		}
+	}
+	must.Do(t, g.Close(t.Context()))
+}
