@@ -188,3 +188,23 @@ func TestTheEvidenceOfAMassRevokeWaitsForASlowStore(t *testing.T) {
 	w.Run(100 * time.Millisecond)
 	w.Check(pendingRevokes(w) == 0, "%d are still pending", pendingRevokes(w))
 }
+
+// The slow store lets one lot a second begin, so the leaves of the acknowledged revokes take many seconds.
+func TestALeafThatAnAcknowledgementNeedsComesFirst(t *testing.T) {
+	w := coretest.NewWorld(t)
+	roots := runs(w, massRoots+rootsPerCut)
+	w.StoreIsBehind = true
+	cutAll(w, roots[:massRoots])
+	w.Run(100 * time.Millisecond)
+	w.Intercept = func(request proto.Message, _ func()) bool { // The last fences' confirmations are lost.
+		d, _ := request.(*pb.Deliver)
+		return len(d.GetItems()) > 0
+	}
+	calls := cutAll(w, roots[massRoots:])
+	w.Run(100 * time.Millisecond)
+	w.Intercept = nil
+	w.Check(acknowledgedIn(calls) == 0, "no confirmation was lost")
+	w.Run(4 * time.Second)
+	w.Check(acknowledgedIn(calls) == rootsPerCut, "%d are acknowledged", acknowledgedIn(calls))
+	w.Check(pendingRevokes(w) > massRoots/4, "only %d others still wait for their leaves", pendingRevokes(w))
+}
