@@ -99,3 +99,14 @@ So 0.1 ms was chosen, which is above the wait on a machine with room. On a moder
 A sample counted for at most 4 ms in these runs, and counts for 2 in the product, so that one stall hardly moves a calm node's pace.
 
 We feared that a fence would wait behind the longer turns. The storm's rounds had three quarters of the full rate's effects, and its certificates were no later. `real-fleet` has not been compared in turns at full size.
+
+## Lone calls
+
+Three runs of 60 effects and ten revokes a second switched all four changes off and on in turns. The medians are in ms. In the first run the edges, which did not change, also took 7% more CPU in the turns with the changes.
+
+| | before | after |
+|---|---|---|
+| an effect | 5.0, 5.2, 5.1 | 5.8, 5.4, 5.0 |
+| a certificate | 7.1, 6.9, 6.9 | 8.0, 7.3, 6.7 |
+
+Even that load takes the six nodes 1.2 cores. A third is Go's scheduler, and two fifths of that is its monitor thread, which naps and wakes whenever any other thread is busy or in a system call.
