@@ -65,10 +65,12 @@ But a node already samples how long the kernel keeps a woken thread waiting (`ho
 
 ## What was built
 
-- **The gaps grow with that wait,** from an average of 0.1 ms, up to three times their length. A round with one call still has no gap, and cuts and fences wait for no round.
-- **A round's spawns make one request to their shard,** and every eight count as one more caller for the pace.
+- **The longest gap grows with that wait,** from an average of 0.1 ms, up to three times its length. A node with under about 2,000 calls a second keeps its pace, and cuts and fences wait for no round.
+- **A round's spawns make one request to their shard,** and every two count as one more caller for the pace.
 - **A round's entry confirms its reads.** A majority acknowledges it after the reads came, which is all that the heartbeats showed. Only calls that wait for rounds do this, so a revoke's reads never wait for a disk.
 - **The spare follower steps in after twice the usual commit,** from 3 to 10 ms.
+
+The next two tables are of a first build, which [stretched a light load's gaps too](#a-light-load), and counted eight spawns as a caller.
 
 | in turns, in one run of 10,000 a second that collapsed | before | without the longer gaps | all four |
 |---|--:|--:|--:|
@@ -100,9 +102,22 @@ A sample counted for at most 4 ms in these runs, and counts for 2 in the product
 
 We feared that a fence would wait behind the longer turns. The storm's rounds had three quarters of the full rate's effects, and its certificates were no later. `real-fleet` has not been compared in turns at full size.
 
+## A light load
+
+The first build also stretched the gap for each call, to 4.5 ms. So two calls in a round began a long gap. At 3,000 to 4,000 effects a second on crowded cores, a call's median wait for its round at a sink rose from 0.13 to 2.0 ms.
+A node with so little work frees little by waiting, so only the longest gap grows now. That gives up some of the gain at a middling load, and should change nothing at the full rate.
+
+| `real-fleet` at 25,000 a second on eight cores, in turns | rounds a second: authority; sinks | cores: authority; sinks | an effect's p50, ms | a certificate's p50; p90, ms |
+|---|---|---|--:|---|
+| no gap grows | 403; 383 | 1.39; 2.48 | 59 | 16.9; 34 |
+| **the longest gap grows** | 235; 136 | 1.30; 2.45 | 55 | 17.6; 39 |
+| the gap for each call is 4.5 ms too | 129; 132 | 1.18; 2.42 | 50 | 14.0; 28 |
+
+Each row has about 50 certificates. The sinks' CPU hardly follows their rounds here, since the edges then get the cores and send more messages, we guess.
+
 ## Lone calls
 
-Three runs of 60 effects and ten revokes a second switched all four changes off and on in turns. The medians are in ms. In the first run the edges, which did not change, also took 7% more CPU in the turns with the changes.
+Three runs of 60 effects and ten revokes a second switched the first build's changes off and on in turns. The medians are in ms. In the first run the edges, which did not change, also took 7% more CPU in the turns with the changes.
 
 | | before | after |
 |---|---|---|

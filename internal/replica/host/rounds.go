@@ -12,7 +12,7 @@ const (
 	// maxGap is a little less than a busy client's linger, so that its batch begins a round at once.
 	gapPerCall, maxGap = 500 * time.Microsecond, 2500 * time.Microsecond
 	// On a crowded machine, each round takes a processor from work that is waiting for one. So where threads usually
-	// wait longer than calmWait, the gaps grow in proportion, up to maxStretch times their length.
+	// wait longer than calmWait, maxGap grows in proportion, up to maxStretch times its length.
 	// See journal/rounds-on-a-crowded-machine.md.
 	calmWait, maxStretch = 100 * time.Microsecond, 3
 )
@@ -61,8 +61,8 @@ func (r *runners) beginRound(now replica.Instant) {
 	r.gathering = r.gathering[:0]
 }
 
-// gapAfter stretches gapPerCall twice, so that fewer calls a second keep a crowded node at its longest gap.
+// gapAfter stretches only the longest gap, so a light load has the same pace on any machine.
 func (r *runners) gapAfter(calls int) time.Duration {
-	stretch := func(d time.Duration) time.Duration { return min(max(d*r.usualWait/calmWait, d), d*maxStretch) }
-	return stretch(min(time.Duration(max(calls-1, 0))*stretch(gapPerCall), maxGap))
+	longest := min(max(maxGap*r.usualWait/calmWait, maxGap), maxGap*maxStretch)
+	return min(time.Duration(calls-1)*gapPerCall, longest)
 }

@@ -214,6 +214,7 @@ func TestRoundsAreRarerOnlyWhileTheMachineIsCrowded(t *testing.T) {
 		}
 		expectGap(100, maxStretch*maxGap)
 		expectGap(1, 0)
+		expectGap(3, 2*gapPerCall)
 		for range 1000 {
 			b.noteWait(0)
 		}
