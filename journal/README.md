@@ -100,6 +100,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Two commits for nearly every revoke](two-commits-for-all.md)
 - [A mass revoke, and a steady sweep](mass-revoke.md)
 - [The cost of a mass revoke](the-cost-of-a-mass-revoke.md)
+- [A mass revoke goes in lots](a-mass-revoke-in-lots.md)
 - [Spawns in an overload](spawns.md)
 - [The authority under load](authority-under-load.md)
 - [Stalls and wake-ups](stalls-and-wake-ups.md)

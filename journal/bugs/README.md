@@ -638,6 +638,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [One hung API kept every new caller out of an edge](overload/hung-upstream-shuts-edge-to-all.md) | fixed |
 | [Under a memory limit, a large revoke never got its answer](overload/large-reply-never-arrives.md) | fixed |
 | [Stopping one root's carriers stalled all other roots](overload/many-stops-stall-other-roots.md) | fixed |
+| [A mass revoke on few cores caused elections, and live roots got STALE_VIEW](overload/mass-revoke-stalls-live-roots.md) | fixed |
 | [A crowded cluster did not recover from a peak](overload/no-recovery-after-peak.md) | fixed |
 | [One batch of replays could ask for a reply of 264 MiB](overload/replays-have-no-bound.md) | fixed |
 | [A hundred amendments made a certificate unobtainable](overload/revisions-outgrow-a-frame.md) | fixed |

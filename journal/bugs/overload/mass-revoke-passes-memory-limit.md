@@ -10,7 +10,9 @@ Status: fixed in part.
 
 After that change the sinks peaked at 388 MiB, but the case still failed, with 737 MiB on the node that served the call. By the code, that node held a wait for each partition of each root, and then copied them all. A large call now drops at once the waits that its answer has no room for.
 
-**What is open.** The case now passes, since it allows twice the container's 353 MiB. But in that run the sinks had up to 386 MiB, and the authority nodes 544 to 625, so such a container would still be killed. A shard keeps state for each partition of each pending revoke, and nothing bounds the leaves that it gathers before a root's evidence is whole. That is the likely cause, but no profile was taken. The case `stress/mass-revoke-fills-authority` shows the excess.
+The authority nodes then still had 544 to 625 MiB, since nothing bounded the leaves that a shard gathered. They now come [in lots](../../a-mass-revoke-in-lots.md), and the case `stress/mass-revoke-fills-authority` passes with 295 to 342.
+
+**What is open.** The first case allows twice the container's 353 MiB. The sinks still have up to 386 MiB, so such a container would be killed.
 
 **What was set aside.** With one window that partitions wait for, a silent partition could have kept the others' fences back, so each gets a smaller share and none waits. Dropping a delivery when its offset comes again can loop, because the shard answers each such refusal with one more copy. The window does not follow the sink's memory, which a shard does not know.
 

@@ -1,4 +1,4 @@
-# mark: heavy
+# mark: by-hand
 """Authority nodes that hold a fleet within their memory limit go past their container's size when it is revoked.
 
 The nodes have GOMEMLIMIT=300MiB, which a container of 353 MiB would give them. The fleet is 15,000 roots with one carrier

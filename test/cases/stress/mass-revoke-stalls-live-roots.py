@@ -1,4 +1,4 @@
-# mark: heavy
+# mark: by-hand
 """A revoke of 40,000 roots causes elections, and the effects of live roots get STALE_VIEW.
 
 The cluster has two cores and 12 services. Exit 1: a live root's effect got STALE_VIEW, or took over 3 s with its
