@@ -78,7 +78,8 @@ Pairs are the median and p99, in ms. No finished run broke a promise, changed a 
 | and for the followers; longer rests | none in three runs, and no election | 342, 301 and 295 |
 
 With the fixed window, one core took 28 s over 20,000 roots and left their outcome unknown. With small lots it acknowledged them in 8 s, and no other call took over 0.7 s.
-The price is the rests: on four crowded cores the 64 services become final at about 200 roots a second, against 500 with shorter rests.
+A service that goes down now also leaves more acknowledged roots without a certificate until it returns, since their leaves are fetched later.
+The other price is the rests: on four crowded cores the 64 services become final at about 200 roots a second, against 500 with shorter rests.
 
 ## Wrong guesses
 
