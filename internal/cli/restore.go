@@ -273,7 +273,7 @@ var otherFlags = map[protoreflect.Name]string{
 	"name": "", "former": "", "final_statuses": "final-status", "not_processed_statuses": "not-processed-status",
 	"former_headers": "", "configured_headers": "", "audiences": "audience", "events": "event",
 	"not_sent_headers": "not-sent-header", "subjects": "subject", "claims": "claim", "roles": "role",
-	"labels": "label", "scopes": "scope", "ca_pem": "ca-file",
+	"labels": "label", "scopes": "scope", "ca_pem": "ca-file", "reads_start_no_helpers": "",
 }
 
 func flagOf(field protoreflect.FieldDescriptor) string {
