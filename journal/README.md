@@ -239,6 +239,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [Admission at an edge](admission.md)
 - [A connection's memory is fetched before it is used](warming-a-connection.md)
 - [A loop's beat grows with its links](beats-of-a-wide-cluster.md)
+- [An edge beside nodes gets twice its share of threads](an-edges-threads.md)
 - [The new path on separate machines](the-new-path-on-separate-machines.md)
 - [A record of calls through edges, held against the promises](a-record-through-edges.md)
 - [The last record of version 7](the-last-record-of-version-7.md)

@@ -33,10 +33,11 @@ func ShareCores(ctx context.Context, c *config.Edge) {
 	}
 }
 
-// threadsFor divides the cores evenly, taking each two nodes to come with an edge.
+// threadsFor divides the cores, taking each two nodes to come with an edge. An edge gets two shares, since it gives way
+// to the nodes, and its loops then spend half of their time waiting for a core. See journal/an-edges-threads.md.
 func threadsFor(cores, nodes int) int {
 	processes := nodes + max(nodes/2, 1)
-	return min(max((cores+processes-1)/processes, minThreads), cores)
+	return min(max((2*cores+processes-1)/processes, minThreads), cores)
 }
 
 // nodesHere counts the URLs that lead to this machine. One that cannot be resolved is taken to lead elsewhere.

@@ -4,7 +4,7 @@ import "testing"
 
 func TestAnEdgeTakesItsShareOfTheCores(t *testing.T) {
 	for _, c := range []struct{ cores, nodes, threads int }{
-		{32, 0, 32}, {32, 1, 16}, {32, 2, 11}, {32, 6, 4}, {8, 2, 4}, {2, 6, 2},
+		{32, 0, 32}, {32, 1, 32}, {32, 2, 22}, {32, 6, 8}, {8, 2, 6}, {8, 6, 4}, {2, 6, 2},
 	} {
 		if got := threadsFor(c.cores, c.nodes); got != c.threads {
 			t.Errorf("%+v: got %d", c, got)
