@@ -624,13 +624,13 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 
 | bug | status |
 |---|---|
-| [Edges keep a peak's calls for up to a minute](overload/edge-keeps-stale-calls.md) | fixed in part |
 | [A mass revoke took sinks to five times their memory limit](overload/mass-revoke-passes-memory-limit.md) | fixed in part |
 | [Another partition's outage stalled a rebound carrier's reads for 15 s](overload/silent-partition-stalls-reads.md) | fixed in part |
 | [Abandoning a permit at an overloaded service ended authority nodes](overload/abandon-at-full-partition-kills-authority.md) | fixed |
 | [A broken gRPC message ended its stream before earlier calls were answered](overload/broken-message-drops-earlier-answers.md) | fixed |
 | [A burst of stops under one large root mostly timed out](overload/burst-of-stops-times-out.md) | fixed |
 | [Many clients took a crowded cluster for silent](overload/crowded-cluster-taken-for-silent.md) | fixed |
+| [Edges keep a peak's calls for up to a minute](overload/edge-keeps-stale-calls.md) | fixed |
 | [An edge far from idle nodes refused effects](overload/far-edge-refuses-light-load.md) | fixed |
 | [A gRPC message of over 32 MiB is refused with no reason](overload/huge-grpc-message-has-no-reason.md) | fixed |
 | [A huge message ended its stream before earlier calls were answered](overload/huge-message-drops-earlier-answers.md) | fixed |

@@ -17,9 +17,9 @@ const (
 	// Some pool is stuck if, within that time again, there are stuckHangUps hasty callers and one for each stuckPart
 	// connections. stuckKnown of them must have had a valid token or key, so that strangers cannot bring it about.
 	stuckHangUps, stuckPart, stuckKnown = 8, 256, 4
-	// Calls from queues are then refused for stuckFor. That doubles, up to longestStuck, each time that a pool is stuck
-	// again within longestStuck, since each time costs it connections.
-	stuckFor, longestStuck = 500 * time.Millisecond, 4 * time.Second
+	// Calls from queues are then refused for stuckFor. A longer time would use up the attempts of calls that only wait
+	// for their pool to connect again.
+	stuckFor = 500 * time.Millisecond
 	// A balancer's connections look like those of a pool with a queue. So a connection is refused for at most
 	// refuseFor, and then served for twice as long.
 	refuseFor = 500 * time.Millisecond
@@ -39,9 +39,6 @@ type haste struct {
 	since          int64
 	hangUps, known int
 	suspects       suspects
-	// The last refusals were to last so long, and to end at endsAt.
-	lasts  time.Duration
-	endsAt int64
 }
 
 // followsAtOnce reports that the caller sent its last bytes as soon as it had heard from the server.
@@ -123,11 +120,5 @@ func (c *Conn) NoteHangUp(ago time.Duration) {
 	if h.hangUps++; h.hangUps < enough || h.known < stuckKnown {
 		return
 	}
-	if rested := time.Duration(now - h.endsAt); h.lasts == 0 || rested > longestStuck {
-		h.lasts = stuckFor
-	} else if rested > 0 {
-		h.lasts = min(2*h.lasts, longestStuck)
-	}
-	h.endsAt = now + int64(h.lasts)
-	h.stuckUntil.Store(h.endsAt)
+	h.stuckUntil.Store(now + int64(stuckFor))
 }

@@ -46,24 +46,6 @@ func TestOnlyCallsFromAQueueAreRefusedAndOnlyWhileCallersHangUp(t *testing.T) {
 	})
 }
 
-func TestAPoolThatIsSoonStuckAgainIsRefusedForLonger(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p := largePool()
-		refusedFor := func(rest time.Duration) (lasted time.Duration) {
-			time.Sleep(rest)
-			hangUp(p, stuckHangUps, Caller{Name: "root"}, time.Millisecond)
-			for ; p.hasStuckCallers(); lasted += stuckFor {
-				time.Sleep(stuckFor)
-			}
-			return lasted
-		}
-		got := []time.Duration{refusedFor(0), refusedFor(time.Second), refusedFor(time.Minute)}
-		if got[0] != stuckFor || got[1] != 2*stuckFor || got[2] != stuckFor {
-			t.Errorf("calls were refused for %v", got)
-		}
-	})
-}
-
 func TestACallerThatKeepsHangingUpCannotShutABalancerOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, refused := largePool(), 0

@@ -1,6 +1,12 @@
 package connlimit
 
-import "maps"
+import (
+	"maps"
+	"time"
+)
+
+// suspectFor outlasts the time that a pool takes to stick again.
+const suspectFor = 4 * time.Second
 
 // manyRoots that hang up together are taken for a pool that calls under any root.
 const manyRoots = 4
@@ -28,7 +34,7 @@ func (s *suspects) add(address string, caller Caller, now int64) {
 	if s.addresses == nil {
 		s.addresses, s.roots, s.counted = map[string]int64{}, map[string]int64{}, map[string]bool{}
 	}
-	until := now + int64(longestStuck)
+	until := now + int64(suspectFor)
 	if s.addresses[address] = until; caller.Name != "" && !caller.IsKey {
 		s.roots[caller.Name], s.counted[caller.Name] = until, true
 	}

@@ -21,8 +21,9 @@ const leastCredit = 512
 // Work that has begun may pass the limit by about a begunPart.
 const begunPart = 4
 
-// An edge is overloaded from a backlog of lastingBacklog, which takes three periods and so more than one stall.
-const lastingBacklog, mostBacklog = 5, 8
+// An edge is overloaded from a backlog of lastingBacklog, which takes five periods. A stall, or the calls that
+// callers have saved up while they connected, leave one that is gone sooner.
+const lastingBacklog, mostBacklog = 2 * credit.LastingPeriods, 13
 
 var epoch = time.Now()
 

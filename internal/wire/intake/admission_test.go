@@ -245,7 +245,7 @@ func TestMostNewWorkThatHasLainUnreadIsRefusedButNotAfterOneStall(t *testing.T) 
 				c.offer(settlements, loop)
 			}
 		}
-		c.door.haveBacklog(2)
+		c.door.haveBacklog(4)
 		if offer(); effects.refused > 0 {
 			t.Errorf("after a stall, effects got %+v", effects)
 		}
@@ -283,7 +283,7 @@ func TestCallsFromAQueueAreRefusedOnlyWhileThereIsABacklog(t *testing.T) {
 		socket, _ := net.Pipe()
 		r := newRig()
 		conn := r.pool.Add(hurried{socket})
-		if r.door.haveBacklog(3); r.door.AdmitsProxied(conn, nil) || !r.door.AdmitsProxied(r.connect(), nil) {
+		if r.door.haveBacklog(5); r.door.AdmitsProxied(conn, nil) || !r.door.AdmitsProxied(r.connect(), nil) {
 			t.Error("the wrong call is refused")
 		}
 		if time.Sleep(time.Second); !r.door.AdmitsProxied(conn, nil) {

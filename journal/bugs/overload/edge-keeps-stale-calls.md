@@ -1,6 +1,6 @@
 # Edges keep a peak's calls for up to a minute
 
-Status: fixed in part.
+Status: fixed.
 
 **Found by** a tester of overload. When the nodes were short of processors and the edges were not, effects were confirmed up to 77 s after they were due, and new ones waited for seconds after the peak.
 
@@ -15,7 +15,9 @@ An unsent effect or spawn gets `OVERLOADED` after 1 s, or after 250 ms if its ro
 
 **Cost.** After a node has stalled, the window takes up to half a second to open again. A busy edge pings each node 20 times a second, and late pongs make it up to 2 s slower to take that node for silent.
 
-**Still open.** The case still showed its bug in the one run that finished, at a load of over 100 on 32 cores: the median effect failed from the peak's start to the run's end. The program without this change waited 9 s there, in a run that was slow from its start, so the two cannot be compared.
+**At first still open.** The case still showed its bug in the one run that finished, at a load of over 100 on 32 cores: the median effect failed from the peak's start to the run's end. The program without this change waited 9 s there, in a run that was slow from its start, so the two cannot be compared.
 Only 3,442 of 439,682 failures were this new refusal. Most were refusals at a door, and the leaders changed 15 times, so a backlog at the edge may not be the main cause. The next attempt needs idle cores.
 
 **Test.** `TestANodeThatIsBehindGetsNoStaleCalls`, `TestAnUnsentCallIsDroppedWhenItsCallerHasGone` and `TestAFarOrLightLinkHoldsNothingBack`. The case `stress/edge-keeps-stale-calls` is expected to fail.
+
+**Closed.** With [the edge's admission](../../admission.md), the case was right in three runs of three on idle cores. The program just before that change was not tried.

@@ -1,4 +1,4 @@
-# mark: heavy
+# mark: by-hand
 """After a peak and all its retries, new effects still fail or wait for seconds.
 
 The nodes share one core with four busy loops. The edges have two, and the generator two or more.
