@@ -85,6 +85,15 @@ An API that sends no such header still gets one second. To learn its time by try
 **An agent that read three times as fast as it must was cut off.** Linux wakes a writer once a third of its buffer has drained, which was over a megabyte, while the port allows 10 s for each write.
 A connection that has been sent 256 KiB now holds only 64 KiB unsent (`TCP_NOTSENT_LOWAT`). A write cannot be tried again after its deadline instead, since that breaks TLS.
 
+## A second reader's trials
+
+A model that had not written the change sent the same bytes through an edge of 0.7.0 and a new one, on kept connections with TLS. It drew odd methods, targets, headers, bodies and answers at random, and compared what the API and the agent got.
+Of 1,913 pairs, 7 differed, apart from `Server-Timing`. All 7 were event streams that one edge relayed and the other sent whole, as happened both ways round.
+
+Other runs gave each call a body and a header of its own, while secrets rotated, OAuth tokens were ended, nodes were killed and paused, and roots were revoked, stopped and suspended, and carriers rebound. The API quoted its credential, also across two chunks, and was slow, closed or broke off.
+In over 100,000 proxied calls, no call got another's bytes or a secret, acted twice, acted although it was refused, or acted after an acknowledgement. Two of the runs had edges or nodes of 0.7.0, and two had the race detector, which found nothing. Resolvers were not tried.
+Over 74 rebinds with no fault, one call of a rebound carrier did not succeed. Its reason was not kept, and that run had one `STALE_VIEW`.
+
 ## Left alone
 
 Refusing a second service at a host where either uses OAuth would delete `outbound/siblings.go`, and each new token's wait. It was not built.

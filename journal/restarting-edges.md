@@ -36,6 +36,13 @@ gRPC callers get no age, since the server's single GOAWAY refuses the streams th
 
 With the old configurations, the new test of a rolling restart lost 2, 2 and 5 calls. In a trial that restarted all six nodes under the same callers, none failed.
 
+## A second reader's trials
+
+A model that had not written the change drove edges with TLS, whose ages were cut to between 0.5 and 3 s. Two runs of 20 s, with the Go client of this release and that of 0.7.0, lost none of about 14,000 calls in frames, in JSON and through a proxy.
+Two more had Go guards hold permits for up to 2.4 s and revoke on the same client, while the edges were stopped in turn. All 18,394 acts were in the ledger, and each revoke was acknowledged within 3 s.
+
+No JSON or proxied call was lost to SIGTERM in any run. A Go client that was told to try only once got `UNAVAILABLE` for 8 calls in one run with three stops, since it dialled the closed port. Those calls had no effect.
+
 ## What the ages cost
 
 Each row is one run of 45 s at 11,000 effects a second on 8 cores, in this order.
