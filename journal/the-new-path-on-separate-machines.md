@@ -32,3 +32,7 @@ The CPU is the cores from 20 to 80 s over the offered rate, so refused effects f
 
 A third run was to time the short beat on twelve servers. It is void: the script started the upstreams late, and eleven generators gave up. The one that ran gave 12,500 effects a second to twelve servers, which used 14 cores for that, against 26 for twelve times as much.
 So over half of a wide cluster's CPU belongs to rounds, and not to effects.
+
+## The second runs
+
+The first runs left all three questions open, so they are repeated with the later build, and with six machines for the upstreams.
