@@ -147,12 +147,17 @@ func (s *site) audit(ctx context.Context, stories []*story) ([]keepsake, error) 
 	return kept, err
 }
 
+// Only the story of a mass revoke has more than mostCountedRoots.
+const mostCountedRoots = 64
+
 // countOn gives each root of the story one more epoch. The services' counts then show what became of the last effects
 // before it, and of those that a fence overtook.
 func (s *story) countOn(ctx context.Context) {
 	newest := map[string]*epoch{}
 	for _, e := range s.epochs {
-		newest[e.root] = e
+		if newest[e.root] != nil || len(newest) < mostCountedRoots {
+			newest[e.root] = e
+		}
 	}
 	for _, e := range newest {
 		// The next epoch of a root that expires would do so too.

@@ -52,11 +52,11 @@ const (
 
 type settings struct {
 	edges, proxies, repairs                   int
-	stories                                   int
+	stories, massRoots                        int
 	duration                                  time.Duration
 	rate, faults, effects, clusters, adapters int
 	seed                                      uint64
-	binary                                    string
+	binary, earlier                           string
 	race, scenes                              bool
 }
 
@@ -65,6 +65,7 @@ func main() {
 	flag.DurationVar(&s.duration, "duration", 50*time.Second, "how long each cluster is under load and faults")
 	flag.IntVar(&s.rate, "rate", 600_000, "the most calls to send to the sinks in a second")
 	flag.IntVar(&s.stories, "stories", 160, "the most stories of roots to play at once; lower it for slow nodes")
+	flag.IntVar(&s.massRoots, "mass", 0, "where clients call the sinks, also make revokes of this many roots each")
 	flag.IntVar(&s.faults, "faults", 200, "go on until this many faults have struck clusters without adapters")
 	flag.IntVar(&s.effects, "effects", 100_000_000, "go on until this many effects have been committed and checked")
 	flag.IntVar(&s.clusters, "clusters", len(layouts), "run at least this many clusters without adapters")
@@ -79,6 +80,8 @@ func main() {
 	flag.BoolVar(&s.race, "race", false, "build the program with the race detector")
 	flag.BoolVar(&s.scenes, "scenes", true, "also check a certificate's size, and a rollback of every disk")
 	flag.StringVar(&s.binary, "binary", "", "the program to check, built with the tag faults (default: build it)")
+	flag.StringVar(&s.earlier, "from", "", "an earlier release, built with the tag faults, which the clusters "+
+		"that -clusters counts begin with")
 	flag.Parse()
 	var err error
 	switch args := flag.Args(); {
@@ -200,6 +203,9 @@ func (r *run) checkAll() error {
 	decks := map[string]*deck{}
 	for _, layout := range layouts {
 		decks[layout] = &deck{kinds: all, early: []faultKind{growth, reboot}}
+		if r.earlier != "" {
+			decks[layout].early = []faultKind{upgrade, growth, reboot}
+		}
 	}
 	faults := r.found.counted(faultsCount) + r.faults
 	for i := 0; i < r.clusters || r.found.counted(faultsCount) < faults ||
@@ -267,6 +273,9 @@ func (r *run) onCluster(kind string, seed uint64, check func(*site, context.Cont
 	defer cancel()
 	found := &findings{whole: r.found}
 	at := &site{findings: found, binary: r.binary, seed: seed, kind: kind, closing: make(chan struct{})}
+	if kind == "sinks" {
+		at.earlier = r.earlier
+	}
 	at.dir = filepath.Join(r.dir, fmt.Sprint(kind, "-", seed))
 	began := time.Now()
 	var err error
@@ -321,10 +330,17 @@ func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) err
 	go func() { injected <- s.injectEdgeFaults(ctx, log) }()
 	atOnce := min(max(given.rate/2500, 24), given.stories)
 	var beside sync.WaitGroup
-	var sealing, moving []*story
+	var sealing, moving, masses []*story
 	beside.Go(func() { sealing = s.playInTurn(ctx, 1<<21, given.rate/atOnce, (*story).playSeals) })
 	if s.kind == withEdges && s.archive != nil {
 		beside.Go(func() { moving = s.playInTurn(ctx, 1<<22, given.rate/atOnce, (*story).playMovedRows) })
+	}
+	if given.massRoots > 0 {
+		beside.Go(func() {
+			masses = s.playInTurn(ctx, 1<<23, given.rate/4, func(st *story, ctx context.Context, rate int, next func()) {
+				st.playMass(ctx, given.massRoots, rate, next)
+			})
+		})
 	}
 	stories := playUntilClosing(s, atOnce, s.newStory, func(st *story, handOver func()) {
 		switch {
@@ -338,7 +354,10 @@ func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) err
 		st.revisit(ctx)
 	})
 	beside.Wait()
-	stories = slices.Concat(stories, sealing, moving)
+	if s.earlier != "" {
+		s.count(fmt.Sprint("upgraded clusters whose load ended at version ", s.clients[0].Map().ClusterVersion), 1)
+	}
+	stories = slices.Concat(stories, sealing, moving, masses)
 	if err := errors.Join(<-injected, <-injected, <-injected, ctx.Err()); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -30,6 +31,8 @@ type site struct {
 	seed        uint64
 	kind        string
 	services    []string
+	// earlier, if set, is the program that the nodes first run.
+	earlier string
 	// rotation is nil where no key is rotated.
 	rotation *rotation
 	cluster  *local.Cluster
@@ -105,6 +108,7 @@ func (s *site) start(ctx context.Context, spec local.Spec) (err error) {
 	}
 	s.held = append(s.held, s.network.listener)
 	spec.Dir, spec.Binary, spec.PeerProxy = s.dir, s.binary, s.network.listener.Addr().String()
+	spec.Release = s.earlier
 	if spec.RestoreFrom == "" {
 		spec.Webhook = s.listenForWebhooks()
 	}
@@ -183,9 +187,11 @@ func (s *site) takeOver() (err error) {
 			return err
 		}
 		n := &node{name: listed.Name, url: listed.URL, dataDir: listed.DataDir, argv: s.serve(listed.Config)}
+		n.argv[0] = cmp.Or(s.earlier, s.binary)
 		if err := s.run(n); err != nil {
 			return err
 		}
+		n.argv = s.serve(listed.Config)
 		members := append(t.members(), n)
 		t.nodes.Store(&members)
 	}
