@@ -25,9 +25,15 @@ func (s *story) playMovedRows(ctx context.Context, rate int, handOver func()) {
 	s.open.Go(func() { s.pump(ctx, traffic.Done(), rate) })
 	if named, sibling := s.spawn(ctx, s.plan(a, nil)), s.spawn(ctx, s.plan(a, nil)); named != nil && sibling != nil {
 		routes := []*route{named.route(tickets), sibling.route(tickets)}
-		s.sendMany(ctx, rowsToMove, routes, s.newKey)
+		// The traffic's keys lie among these. Some of those never commit, and so get REVOKED after the stop.
+		confirmed := map[*route][]uint32{}
+		s.sendMany(ctx, rowsToMove, routes, func(l *route) uint32 {
+			key := s.newKey(l)
+			confirmed[l] = append(confirmed[l], key)
+			return key
+		})
 		s.rebindAll(ctx, []*carrier{named}, b)
-		oldKey := func(*route) uint32 { return uint32(s.random.below(rowsToMove / len(routes))) }
+		oldKey := func(l *route) uint32 { return pick(s.random, confirmed[l]) }
 		replay := func() { s.sendMany(ctx, 100, routes, oldKey) }
 		for range 6 {
 			sleep(ctx, archiveAfter+s.random.upTo(time.Second))
