@@ -41,6 +41,11 @@ type keepsake struct {
 
 func (s *story) keep() keepsake {
 	k := keepsake{epochs: s.certified()}
+	if len(s.epochs) > 2*mostCountedRoots { // Each costs a run of the verifier.
+		k.epochs = slices.DeleteFunc(slices.Clone(k.epochs), func(e *epoch) bool {
+			return e.root != s.epochs[0].root && s.random.below(len(s.epochs)) >= 2*mostCountedRoots
+		})
+	}
 	for _, e := range s.epochs {
 		for _, r := range e.ledger {
 			if r.Service == tickets && birthRoot(r.Carrier) == s.epochs[0].root {
