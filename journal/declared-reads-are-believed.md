@@ -22,5 +22,11 @@ Under a new declaration a read at a stdio server takes two commits in place of f
 
 ## What it gives up
 
-A read that does start a helper makes the declaration false, as a tool does under `--no-effects`. `late-declaration-frees-reads-helper.py` showed a fix before, and now shows that assumption.
+A read that does start a helper makes the declaration false, as a tool does under `--no-effects`. `declared-read-starts-helper.py` shows that assumption.
 The four other scripts whose reads start helpers run a new gateway against a cluster of 0.7.0, with the old declaration, and require what they did before. One of them had been open.
+
+## What a second reader found
+
+The first version also believed a declaration that came after a read had failed. At cluster version 7 that declaration is an old one, so [a fixed bug](bugs/mcp/late-declaration-frees-reads-helper.md) had returned for a gateway that was upgraded early.
+The spare of such a read again stays until a fence, which ends the process. The gateway cannot tell which kind of declaration has ended the permit, so a new kind costs the same.
+That needs no bound, since only reads from before the declaration can be in this state, and each held two permits until then.

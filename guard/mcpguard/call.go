@@ -193,6 +193,7 @@ func (g *Gateway) fence(q *request, effect guard.Effect, talk *conversation) res
 		if q.method == callTool {
 			defer g.starts.begin(q)()
 		}
+		sent.EndedAsRead = func(ctx context.Context) bool { return effect.Read && g.endedAsRead(ctx, effect) }
 		sent.MayWorkOn = func(reply toolserver.Reply) bool {
 			seen := observe(q.method, reply)
 			whole := guard.Observation{Kind: seen.Kind, Status: seen.Status, Header: seen.Header}

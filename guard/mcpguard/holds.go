@@ -38,6 +38,12 @@ func holdsRevoke(effect guard.Effect, attempt guard.Attempt) bool {
 	return !isDeclaredRead && declared.NoEffects(attempt.Declarations, cmp.Or(effect.Call, effect.Operation)) == ""
 }
 
+// endedAsRead reports that a declaration, and no answer or person, has ended a read's permit. It is true in doubt.
+func (g *Gateway) endedAsRead(ctx context.Context, effect guard.Effect) bool {
+	receipt, err := g.guard.LookUp(ctx, effect)
+	return err != nil || receipt.GetOutcome() == ident.Read.String()
+}
+
 var errOldDeclaration = errors.New("the declaration about reads says nothing of helpers")
 
 // doOrdinaryIfOld is Do, but runs a read as an ordinary effect if its declaration is from before cluster version 8.

@@ -417,7 +417,6 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A seal cancelled a live root's task](mcp/seal-cancels-waiting-task.md) | fixed in part |
 | [A seal ended a live sibling's server](mcp/seal-ends-live-siblings-server.md) | fixed in part |
 | [A failed read's helper acted after the acknowledgement](mcp/failed-read-starts-helper.md) | assumed |
-| [A late declaration lets a failed read's helper outlast the revoke](mcp/late-declaration-frees-reads-helper.md) | assumed |
 | [Helpers that the gateway did not wait for](mcp/mcp-unseen-helpers.md) | assumed |
 | [A helper that starts after a read's error outlasts the revoke](mcp/read-answered-with-error-starts-helper.md) | assumed |
 | [A server's thread went on after its carrier's stop](mcp/stop-leaves-servers-thread.md) | assumed |
@@ -436,6 +435,7 @@ An entry describes the code of its own time. `go test ./test/layout -update` wri
 | [A service stayed held after `service set` had ended](mcp/hold-outlives-its-command.md) | fixed |
 | [An error with no id on a call's stream ends its permit as refused, while the tool works on](mcp/idless-error-ends-running-call.md) | fixed |
 | [`make independent-check` failed at the MCP gateway](mcp/independent-check-fails-at-the-gateway.md) | fixed |
+| [A late declaration lets a failed read's helper outlast the revoke](mcp/late-declaration-frees-reads-helper.md) | fixed |
 | [A live parent cannot ask about its rebound child's task](mcp/live-parent-loses-rebound-childs-task.md) | fixed |
 | [A tool that had acted was certified as refused](mcp/mcp-acted-but-refused.md) | fixed |
 | [After a short suspension, a carrier's quick MCP calls waited for its longest](mcp/mcp-brief-suspension-stalls-parallel-calls.md) | fixed |

@@ -1,6 +1,6 @@
-# mark: open
+# mark: fixed
 """A read times out, and the owner then declares --reads-have-no-effects to end its permit. The read later starts a helper,
-so the declaration is false, and the helper acts after the acknowledgement. A rebound sibling keeps the process alive.
+which must not act after the revoke is acknowledged. A rebound sibling keeps the process alive.
 With --control nothing is declared."""
 
 import sys

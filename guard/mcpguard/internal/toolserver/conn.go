@@ -34,6 +34,8 @@ type Request struct {
 	HoldsRevoke bool
 	// MayWorkOn reports an answer after which the server may still be at work. It is needed with HoldsRevoke.
 	MayWorkOn func(Reply) bool
+	// EndedAsRead reports that the call's permit ended with no word that its work is over. It goes with MayWorkOn.
+	EndedAsRead func(context.Context) bool
 	// Vouch returns nil if a process has given the task's id to no other call. It is needed with CallAboutTask.
 	Vouch func(context.Context) error
 	// Confirm is called once there is a connection. If it fails, the request is not sent. It may be nil.

@@ -102,7 +102,8 @@ const (
 
 // spare is the one for a call. It lasts until that call's permit has ended, or has seen to the helpers itself.
 type spare struct {
-	attempt string
+	attempt     string
+	endedAsRead func(context.Context) bool
 	// staysOpen gets one value, if the server may work on.
 	staysOpen chan afterlife
 	// released is closed once the call's own permit has seen to the helpers, and ended once the spare is settled.
@@ -117,7 +118,7 @@ func (t *rootProcesses) spareBefore(p *rootProcess, client Client, request Reque
 		return nil, nil
 	}
 	s := &spare{
-		attempt: request.Attempt, staysOpen: make(chan afterlife, 1),
+		attempt: request.Attempt, endedAsRead: request.EndedAsRead, staysOpen: make(chan afterlife, 1),
 		released: make(chan struct{}), ended: make(chan struct{}),
 	}
 	opened := make(chan struct{})
@@ -185,7 +186,12 @@ func (t *rootProcesses) outlastCall(p *rootProcess, client Client, s *spare, fen
 		case find := <-listed:
 			call := find(s.attempt)
 			if call == PermitEnded {
-				return t.handOver(p, client, fence, false)
+				if why == asTask || !s.endedAsRead(p.life) {
+					return t.handOver(p, client, fence, false)
+				} else if why == mayWorkOn {
+					t.endCall(p, s)
+					return t.outlastRead(p, client, fence)
+				}
 			}
 			// A doubt may last until a person comes, and a fence must not leave its helpers running for so long.
 			// While calls are under way, a subprocess may be only theirs, and they would put off a kill anyway.
@@ -201,6 +207,20 @@ func (t *rootProcesses) outlastCall(p *rootProcess, client Client, s *spare, fen
 			}
 		})
 	}
+}
+
+// outlastRead is the work of a spare whose failed read a later declaration has ended. One that is made at cluster
+// version 7 says nothing of helpers, and only the end of the process proves that none can come.
+func (t *rootProcesses) outlastRead(p *rootProcess, client Client, fence Fence) HoldEnd {
+	select {
+	case <-fence().Done():
+		if !p.shared {
+			t.kill(p)
+		}
+	case <-p.life.Done():
+	}
+	<-p.life.Done()
+	return t.handOver(p, client, fence, false)
 }
 
 func (t *rootProcesses) isQuiet(p *rootProcess) bool {

@@ -1,0 +1,41 @@
+# mark: fixed
+"""This release's gateway serves a cluster of 0.7.0 (ROOTFENCE_0_7). A read times out, and the owner then declares
+--reads-have-no-effects, which at version 7 says nothing of helpers. The read later starts a helper, which must not act
+after the revoke is acknowledged. A rebound sibling keeps the process alive. With --control nothing is declared."""
+
+import os
+import sys
+
+import helperrig
+from rig import CONTROL, Agent, main, wait_for
+
+SERVER = helperrig.SERVER.replace('{"tools": {}, ', '{"tools": {}, "resources": {}, ').replace(
+    '    if method == "tools/call":',
+    """    if method == "resources/read":
+        time.sleep(float(params["uri"].split("/")[-1]))
+        helper()
+        return {"contents": []}
+    if method == "tools/call":""",
+)
+
+
+def body(rig):
+    new, rig.program = rig.program, os.environ["ROOTFENCE_0_7"]
+    rig.cluster("tools")
+    rig.program = new
+    server = [sys.executable, rig.save("server.py", SERVER)]
+    gateway = rig.gateway("--lock-file", rig.path("lock"), "--timeout", "2s", "--", *server)
+    root = rig.root("run")
+    sibling = rig.spawn(root, "sibling")
+    Agent(gateway.url, sibling["token"], "2026-07-28").call("do")
+    rig.root("next")
+    rig.rebind(sibling["id"], "next")
+    reader = Agent(gateway.url, rig.spawn(root, "reader")["token"], "2026-07-28")
+    reader.ask("resources/read", uri="file:///8")
+    if not CONTROL:
+        rig.cli("service", "declare", "tools", "--reads-have-no-effects")
+    wait_for(rig.effects, 12)
+    return helperrig.stop(rig, "revoke")
+
+
+main(body)
