@@ -94,3 +94,8 @@ The other price is the rests: on four crowded cores the 64 services become final
 2. **The operator hears 0.3 to 0.5 s after the shards.** The timeline starts only at the first cut, and we did not divide the rest between the way there and the way back.
 3. **Certifying costs 1.1 ms a root,** and no function has over a tenth of that. Two seconds for 36,000 needs every free core, which is what lone revokes must not lose.
 4. **The sinks pass their limit** in the case with 64 services, with up to 383 MiB for a container of 353. That was not studied.
+
+## What a second reader found
+
+[The independent check](independent-check.md#mass-revokes-and-an-upgrade-under-faults) found no wrong answer in revokes of up to 2,400 roots under faults.
+The test that a leaf which an acknowledgement needs comes first had gone with the old queue, and the other tests of mass revokes passed without that rule. It has a test again.

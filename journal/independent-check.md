@@ -367,11 +367,34 @@ The checks of version 6 for a permit's traits and for a whole bundle had the sam
 
 One run had no faults, and one no steps or redirects. None had damaged disks, loss of power, wrong clocks, MCP, Temporal or restores, and judged no speed.
 
+## Mass revokes, and an upgrade under faults
+
+The check's revokes named two roots at most, so none met [the lots](a-mass-revoke-in-lots.md). `-mass` adds a story of many roots, an eighth of whose carriers are rebound among them, and `-from` begins with an earlier release.
+A planted bug, in which a revoke in bulk takes its fences for confirmed, broke checks 1, 8 and 11 within 20 s. These runs were made on crowded cores, at 1,500 to 10,000 calls a second.
+
+| run | mass revokes | faults | effects | violations |
+|---|--:|--:|--:|---|
+| two clusters, as before | | 57 | 800,293 | none |
+| adapters | | 270 | 18,423 | none |
+| edges | | 58 | 94,983 | none |
+| 900 roots | 2 | 24 | 268,667 | 4 of the story's own making: it overfilled a manifest |
+| 2,400 roots | 2 | 65 | 172,730 | none until the restore, where a run of the verifier for each root outlasted the three minutes |
+| 2,400 roots, of which a sample is restored | 3 | 42 | 242,082 | none |
+| 150 roots, lots of two, the race detector | 2 | 10 | 59,053 | no race. 7 of the story's making: labels do not select a root that a lone revoke has ended |
+| the same with 100 roots, and edges | 3 | 32 | 36,493 | no race, and the false alarm below |
+| from 0.7.0, 300 roots | 1 | 66 | 236,348 | none |
+| from 0.7.0, 700 roots, colocated | 9 | 23 | 250,413 | 26, all about parts of stops. Those that it printed are of its first stories, and the promise leaves out a stop that begins before version 8 |
+
+**The check had a false alarm of its own.** After a stop, the story of moved rows replayed keys by their numbers. Its background traffic uses some of those numbers, and never retries half of its refusals, so such a key rightly got `REVOKED`.
+The judge found no row for it. The story now replays only the keys that it saw confirmed.
+
+Faults strike at random, so nothing makes sure that a leader dies while lots wait. `test/sim/bulk_test.go` scripts that. CI uses neither flag.
+
 ## What it does not cover
 
 Each of P1 to P7 has checks, and so has each of the six promises beside them. These parts have none here:
 
-- A rolling upgrade, which `test/integration/rolling` has. Identity providers, observe mode, Temporal and an S3 store.
+- A rolling upgrade with adapters, edges or stops. Identity providers, observe mode, Temporal and an S3 store.
 - Suspension, growth and restores under the adapters. A restore while the store has faults, and that it loses at most 10 s.
 - The words of a stop report, the parser of selectors, and `--older-point`.
 - A restore after a rotation of keys, or from an older release's archive. The settings that it prints, the exit status of `ledger export`, and a point's age in `status`.

@@ -81,3 +81,10 @@ A convoy asks once what the service's patterns allow. Kept open for a round, it 
 4. **Followers apply everything.** That is 5.4 µs, and a failover needs it.
 
 `storm` sends large batches from few clients, and five of its six effects are atomic, so these changes hardly meet it. In a copy at 75,000 a second, the log, peers, Raft's turns and Go's scheduler were 40% of the sinks' time.
+
+## What a second reader found
+
+**A receipt could have another caller's payload as its result.** A forgetful upstream that takes no batches may return its payload, or a part of it. The seat kept that slice, and was used again before the receipt was encoded.
+In a test of 50 effects, the first was answered with the last one's bytes. The row was right, so a replay disagreed with the first answer. No run could show it, since the stand-ins take batches, whose results were already copied. Both kinds now are.
+
+A reading of the open batch, the young permits' counts, the archive's pieces and the settlements found nothing else, and neither did [the independent check](independent-check.md#mass-revokes-and-an-upgrade-under-faults).

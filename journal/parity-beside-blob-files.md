@@ -43,3 +43,7 @@ That is 0.4 ns more for each byte, in the background, or about 0.05 µs for each
 
 - Tables have no parity, since most reads go there. They hold the directory, the state, values under 1 KiB, and the places of the copies. A start of 0.7.0 needed the first two as well.
 - Two damaged pages of one lane, a file that is cut short, and a file that 0.7.0 wrote are beyond it.
+
+## A second reader's run
+
+On real processes, the same row decayed on two members, and the third lost its disk. The third got a snapshot, and both others logged a rebuilt block. They then lost their disks in turn, and all 233 replays had their bytes.

@@ -336,17 +336,16 @@ func (s *site) checkSinks(ctx context.Context, given *settings, cards *deck) err
 		beside.Go(func() { moving = s.playInTurn(ctx, 1<<22, given.rate/atOnce, (*story).playMovedRows) })
 	}
 	if given.massRoots > 0 {
-		beside.Go(func() {
-			masses = s.playInTurn(ctx, 1<<23, given.rate/4, func(st *story, ctx context.Context, rate int, next func()) {
-				st.playMass(ctx, given.massRoots, rate, next)
-			})
-		})
+		play := func(st *story, ctx context.Context, rate int, handOver func()) {
+			st.playMass(ctx, given.massRoots, rate, handOver)
+		}
+		beside.Go(func() { masses = s.playInTurn(ctx, 1<<23, given.rate/4, play) })
 	}
 	stories := playUntilClosing(s, atOnce, s.newStory, func(st *story, handOver func()) {
 		switch {
 		case st.random.oneIn(5):
 			st.playLifecycle(ctx, given.rate/atOnce, handOver)
-		case st.random.oneIn(4):
+		case st.random.oneIn(4) && s.earlier == "": // A stop that begins before version 8 promises less.
 			st.playStops(ctx, given.rate/atOnce, handOver)
 		default:
 			st.play(ctx, given.rate/atOnce, handOver)
