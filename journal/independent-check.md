@@ -384,6 +384,7 @@ A planted bug, in which a revoke in bulk takes its fences for confirmed, broke c
 | the same with 100 roots, and edges | 3 | 32 | 36,493 | no race, and the false alarm below |
 | from 0.7.0, 300 roots | 1 | 66 | 236,348 | none |
 | from 0.7.0, 700 roots, colocated | 9 | 23 | 250,413 | 26, all about parts of stops. Those that it printed are of its first stories, and the promise leaves out a stop that begins before version 8 |
+| the same, without the stories of stops | 2 | 25 | 274,316 | none |
 
 **The check had a false alarm of its own.** After a stop, the story of moved rows replayed keys by their numbers. Its background traffic uses some of those numbers, and never retries half of its refusals, so such a key rightly got `REVOKED`.
 The judge found no row for it. The story now replays only the keys that it saw confirmed.

@@ -125,3 +125,9 @@ Three runs of 60 effects and ten revokes a second switched the first build's cha
 | a certificate | 7.1, 6.9, 6.9 | 8.0, 7.3, 6.7 |
 
 Even that load takes the six nodes 1.2 cores. A third is Go's scheduler, and two fifths of that is its monitor thread, which naps and wakes whenever any other thread is busy or in a system call.
+
+## A second reading of the reads that an entry confirms
+
+Such a read could be stale in two ways, and neither can happen. Its index could be too low, and so name an entry from before the read. But a Role begins with the whole log applied, and counts every later entry, changes of members included.
+Or another leader's entry could fill that index, after Raft had dropped the proposal. But a change of term ends the Role before anything is applied.
+Only spawns, rebinds and effects are gathered, and a revoke's reads still use heartbeats. The simulator does not reach this path. The independent check does, with its leaders paused and cut off.
