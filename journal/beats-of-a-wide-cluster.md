@@ -17,3 +17,8 @@ The loops' beat of 4 ms bounds the messages of one link, but a cluster's message
 Only the last was built. Its beat is 8 ms from seven links, and 16 ms from thirteen. Past 24 links the messages grow again, since a longer wait would cost more than it saves.
 A batch of 16 calls has paid for its write, and keeps the short beat. A loop with at most 64 calls open waits for no beat, so a lone call is as quick as before.
 Settlements never wait, because a revoke may be waiting for one. They are the proxied calls' only, and can still be a message each.
+
+## What it gains
+
+In a test that gives each link a call every millisecond, a loop with 12 or 24 links writes no more often than one with 6.
+[On twelve servers](the-new-path-on-separate-machines.md#the-short-beat) it added 3.6 ms to a busy edge's calls. Both runs that were to measure its gain failed for other reasons. The second suggests a quarter fewer segments and a fifth less CPU at the nodes, and proves neither.

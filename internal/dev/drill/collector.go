@@ -23,7 +23,7 @@ func PaceCollector() (undo func()) {
 	// The floor keeps collections rare while the record is small. It is never touched, so it uses no memory.
 	floor := make([]byte, floorPerCore*runtime.GOMAXPROCS(0))
 	stop := inBackground(context.Background(), func(ctx context.Context) {
-		// Each call touches the memory of another connection and another carrier. Without huge pages it only costs more.
+		// Each call touches another connection's memory. Without huge pages that only costs more.
 		_ = tuning.UseHugePages(ctx, maxHugeHeap)
 		heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 		for pause.For(ctx, 100*time.Millisecond) {

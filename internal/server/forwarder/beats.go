@@ -12,9 +12,9 @@ const (
 	// A write costs both ends as much as tens of the calls in it, and starts a round at the node. So a busy loop with
 	// more than manyCalls open sends new work once in a beat. Any other sends it in the pass that has read it.
 	beat, manyCalls = 4 * readloop.Tick, 64
-	// Every edge sends to every leader, so a cluster's messages would grow with the square of its size. A loop therefore
-	// keeps to about writesPerBeat: with more links in use, one with under thinBatch calls waits for every second beat,
-	// or every fourth. journal/beats-of-a-wide-cluster.md has the figures.
+	// Every edge sends to every leader, so a cluster's messages would grow with the square of its size. So a loop keeps
+	// to about writesPerBeat: with more links in use, one with under thinBatch calls waits for every second beat, or
+	// every fourth. journal/beats-of-a-wide-cluster.md has the figures.
 	writesPerBeat, thinBatch, longestBeat = 6, 16, 4 * beat
 	// A link is in use if it has had new work in the last whole period of countEvery.
 	countEvery = 100 * time.Millisecond
