@@ -237,6 +237,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [An edge's loops have their own links, and run the proxy as a coroutine](edge-loops.md)
 - [A proxied call stays flat, and still misses 1.5 times nginx](flat-proxied-calls.md)
 - [Whose calls are refused after hang-ups](whose-calls-hang-ups-refuse.md), and a second reader's trials of the admission
+- [A root that floods waits in a line of its own](a-floods-own-line.md)
 - [Admission at an edge](admission.md)
 - [A connection's memory is fetched before it is used](warming-a-connection.md)
 - [A loop's beat grows with its links](beats-of-a-wide-cluster.md)

@@ -28,6 +28,8 @@ Only the last was built. The call's root is not verified, but a caller that lies
 
 ## What stays
 
+[A later change](a-floods-own-line.md) mended the single burst and the floods that follow.
+
 These two come from reading the code, and were not run:
 
 - A hang-up counts for the first root of its connection. A layer-7 balancer shares connections, so one root's hang-ups can look like those of many.

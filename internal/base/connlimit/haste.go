@@ -16,6 +16,7 @@ const (
 	hastyWithin = 250 * time.Millisecond
 	// Some pool is stuck if, within that time again, there are stuckHangUps hasty callers and one for each stuckPart
 	// connections. stuckKnown of them must have had a valid token or key, so that strangers cannot bring it about.
+	// It must also have happened before.
 	stuckHangUps, stuckPart, stuckKnown = 8, 256, 4
 	// Calls from queues are then refused for stuckFor. A longer time would use up the attempts of calls that only wait
 	// for their pool to connect again.
@@ -38,7 +39,9 @@ type haste struct {
 	mu             sync.Mutex
 	since          int64
 	hangUps, known int
-	suspects       suspects
+	// From lastingFrom to lastingUntil, enough hang-ups follow others. Those of a process that dies come only once.
+	lastingFrom, lastingUntil int64
+	suspects                  suspects
 }
 
 // followsAtOnce reports that the caller sent its last bytes as soon as it had heard from the server.
@@ -62,19 +65,15 @@ func (p *Pool) hasStuckCallers() bool {
 }
 
 // ShortensQueue is for new work on a connection that carries one call at a time. It reports that the call should be
-// refused, since it has queued in a pool that is stuck, or that an overloaded server would soon leave stuck.
+// refused, since it has queued in a pool that is stuck.
 // root returns the root that the call's token names, or "". A caller that lies there only keeps its own queue.
-func (c *Conn) ShortensQueue(isOverloaded bool, root func() string) bool {
-	if c == nil {
-		return false
-	}
-	isStuck := c.pool.hasStuckCallers() && c.isSuspect(root())
-	if !isStuck && !isOverloaded {
+func (c *Conn) ShortensQueue(root func() string) bool {
+	if c == nil || !c.pool.hasStuckCallers() || !c.isSuspect(root()) {
 		return false
 	}
 	// A client in that state may be too busy to follow at once, and one served call would cost it the new connection.
 	now := c.pool.now()
-	if isNew := time.Duration(now-c.startedAt.Load()) < refuseFor; !c.followsAtOnce(isStuck && isNew) {
+	if isNew := time.Duration(now-c.startedAt.Load()) < refuseFor; !c.followsAtOnce(isNew) {
 		return false
 	}
 	if from := c.refusedFrom.Load(); from == 0 && c.pool.haste.firsts.Add(1)%sparedPart == 0 {
@@ -120,5 +119,10 @@ func (c *Conn) NoteHangUp(ago time.Duration) {
 	if h.hangUps++; h.hangUps < enough || h.known < stuckKnown {
 		return
 	}
-	h.stuckUntil.Store(now + int64(stuckFor))
+	if now >= h.lastingUntil {
+		h.lastingFrom = now + int64(hastyWithin)
+	}
+	if h.lastingUntil = now + int64(suspectFor); now >= h.lastingFrom {
+		h.stuckUntil.Store(now + int64(stuckFor))
+	}
 }

@@ -21,26 +21,34 @@ func hangUp(p *Pool, callers int, caller Caller, after time.Duration) {
 	}
 }
 
+// hungUpBefore returns a pool whose next hasty callers are not its first.
+func hungUpBefore() *Pool {
+	p := largePool()
+	hangUp(p, stuckHangUps, Caller{Name: "earlier"}, time.Millisecond)
+	time.Sleep(2 * hastyWithin)
+	return p
+}
+
 func of(root string) func() string { return func() string { return root } }
 
 func largePool() *Pool { return New(Limits{Connections: 1 << 14, AnonymousBytes: 1 << 20}) }
 
 func TestOnlyCallsFromAQueueAreRefusedAndOnlyWhileCallersHangUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := largePool()
+		p := hungUpBefore()
 		queued, unhurried := add(p, 1, 1, Caller{})[0], add(p, 1, 1, Caller{})[0]
 		unhurried.Conn.(*socket).silence = atOnce
 		time.Sleep(refuseFor)
-		if hangUp(p, stuckHangUps, Caller{Name: "root"}, time.Millisecond); !queued.ShortensQueue(false, of("root")) ||
-			unhurried.ShortensQueue(false, of("root")) {
+		if hangUp(p, stuckHangUps, Caller{Name: "root"}, time.Millisecond); !queued.ShortensQueue(of("root")) ||
+			unhurried.ShortensQueue(of("root")) {
 			t.Error("the wrong call is refused")
 		}
 		fresh := add(p, 1, 1, Caller{})[0]
 		fresh.Conn.(*socket).silence = atOnce
-		if _, _ = fresh.Read(nil); !fresh.ShortensQueue(false, of("root")) {
+		if _, _ = fresh.Read(nil); !fresh.ShortensQueue(of("root")) {
 			t.Error("a new connection's call is served")
 		}
-		if time.Sleep(stuckFor); add(p, 1, 1, Caller{})[0].ShortensQueue(false, of("root")) {
+		if time.Sleep(stuckFor); add(p, 1, 1, Caller{})[0].ShortensQueue(of("root")) {
 			t.Error("calls are still refused")
 		}
 	})
@@ -48,10 +56,10 @@ func TestOnlyCallsFromAQueueAreRefusedAndOnlyWhileCallersHangUp(t *testing.T) {
 
 func TestACallerThatKeepsHangingUpCannotShutABalancerOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, refused := largePool(), 0
+		p, refused := hungUpBefore(), 0
 		balancer := add(p, 1, 1, Caller{})[0]
 		for range 300 {
-			if hangUp(p, stuckHangUps, Caller{Name: "root"}, refuseFor/10); balancer.ShortensQueue(false, of("root")) {
+			if hangUp(p, stuckHangUps, Caller{Name: "root"}, refuseFor/10); balancer.ShortensQueue(of("root")) {
 				refused++
 			}
 		}
@@ -71,12 +79,25 @@ func TestHangUpsThatShowNoStuckPool(t *testing.T) {
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			p := largePool()
-			if happen(p); add(p, 1, 1, Caller{})[0].ShortensQueue(false, of("root")) {
+			p := hungUpBefore()
+			if happen(p); add(p, 1, 1, Caller{})[0].ShortensQueue(of("root")) {
 				t.Errorf("hang-ups %s get a call refused", name)
 			}
 		})
 	}
+}
+
+func TestOneMassHangUpGetsNoCallRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := largePool()
+		for range 3 {
+			hangUp(p, 1000, Caller{Name: "root"}, time.Millisecond)
+			if add(p, 1, 1, Caller{})[0].ShortensQueue(of("root")) {
+				t.Fatal("a call is refused")
+			}
+			time.Sleep(suspectFor)
+		}
+	})
 }
 
 func TestHangUpsGetOnlyTheirOwnAddressAndRootRefused(t *testing.T) {
@@ -89,12 +110,12 @@ func TestHangUpsGetOnlyTheirOwnAddressAndRootRefused(t *testing.T) {
 		"a key":      {[]Caller{{Name: "guard", IsKey: true}}, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			p := largePool()
+			p := hungUpBefore()
 			for _, caller := range c.hasty {
 				hangUp(p, stuckHangUps, caller, time.Millisecond)
 			}
 			refuses := func(host byte, root string) bool {
-				return add(p, 1, host, Caller{})[0].ShortensQueue(false, of(root))
+				return add(p, 1, host, Caller{})[0].ShortensQueue(of(root))
 			}
 			own, other, elsewhere := refuses(1, "a"), refuses(1, "other"), refuses(2, "a")
 			if !own || other != c.refusesOther || elsewhere {
@@ -106,14 +127,14 @@ func TestHangUpsGetOnlyTheirOwnAddressAndRootRefused(t *testing.T) {
 
 func TestACallerWithAConnectionForEachCallIsNotShutOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, served := largePool(), 0
+		p, served := hungUpBefore(), 0
 		for _, c := range add(p, 10*sparedPart, 1, Caller{}) {
-			if time.Sleep(time.Second); !c.ShortensQueue(true, of("root")) {
+			if hangUp(p, stuckHangUps, Caller{Name: "root"}, refuseFor/10); !c.ShortensQueue(of("root")) {
 				served++
 			}
 		}
 		if served != 10 {
-			t.Errorf("an overloaded server took %d of %d calls", served, 10*sparedPart)
+			t.Errorf("a server with a stuck pool took %d of %d calls", served, 10*sparedPart)
 		}
 	})
 }

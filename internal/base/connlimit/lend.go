@@ -18,6 +18,26 @@ func (c *Conn) Lend(line readloop.Line, reader readloop.Reader) {
 	}
 }
 
+// A root has many connections if it has more than manyConns, and more than one in manyPart of the known ones.
+const manyConns, manyPart = 64, 8
+
+// setAsideIfMany takes a connection that has just become known. A loop gives each connection a turn, so a root with
+// many would delay all others. Its own then wait apart, for as long as it has any. It needs the pool's lock.
+func (p *Pool) setAsideIfMany(c *Conn) {
+	o, from := c.owner, c.place
+	if !o.isAside {
+		if o.caller.IsKey || o.conns.Len() <= max(manyConns, p.known.count/manyPart) {
+			return
+		}
+		o.isAside, from = true, o.conns.Front()
+	}
+	for ; from != nil; from = from.Next() {
+		if socket, ok := from.Value.(*Conn).Conn.(interface{ SetAside() }); ok {
+			socket.SetAside()
+		}
+	}
+}
+
 // Lent reports that the connection's reader is inside Lend, and so must not block.
 func (c *Conn) Lent() bool { return c.lent.Load() }
 

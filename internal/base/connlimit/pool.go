@@ -52,6 +52,8 @@ type owner struct {
 	caller Caller
 	conns  list.List
 	pace   *pace
+	// isAside is for setAsideIfMany.
+	isAside bool
 }
 
 // share scales an amount that the owner has, so that owners can be compared.
@@ -162,6 +164,7 @@ func (p *Pool) identify(c *Conn, caller Caller) {
 	if c.class == &p.anonymous {
 		c.known.Store(true)
 		p.move(c, &p.known, caller)
+		p.setAsideIfMany(c)
 		if p.known.count > p.knownLimit() {
 			victim = p.known.longestSilent()
 			p.remove(victim, &p.forConnections)

@@ -13,8 +13,11 @@ type socket struct {
 	net.Conn
 	host    byte
 	closed  bool
+	isAside bool
 	silence time.Duration
 }
+
+func (s *socket) SetAside() { s.isAside = true }
 
 func (s *socket) RemoteAddr() net.Addr   { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, s.host)} }
 func (*socket) Read([]byte) (int, error) { return 1, nil }

@@ -136,7 +136,8 @@ func TestOnlyManySocketsThatWaitLongAreABacklog(t *testing.T) {
 }
 
 func TestALoopThatWasKeptWaitingCountsThatAgainstItsSockets(t *testing.T) {
-	p := loop{poller: new(poller), loans: map[int]*loan{1: {}, 2: {}}, polledAt: time.Now().Add(-time.Hour)}
+	loans := map[int]*loan{1: {socket: new(Socket)}, 2: {socket: new(Socket)}}
+	p := loop{poller: new(poller), loans: loans, polledAt: time.Now().Add(-time.Hour)}
 	p.enqueue([]unix.EpollEvent{{Fd: 1, Events: unix.EPOLLIN}})
 	p.polledAt = time.Now().Add(-time.Hour)
 	p.fallAsleep()
@@ -145,6 +146,44 @@ func TestALoopThatWasKeptWaitingCountsThatAgainstItsSockets(t *testing.T) {
 	kept, slept := time.Since(turns[0].since), time.Since(turns[1].since)
 	if kept < time.Hour/2 || slept > time.Hour/4 {
 		t.Errorf("the sockets have waited for %v and %v", kept, slept)
+	}
+}
+
+func TestASocketDoesNotWaitBehindThoseThatWereSetAside(t *testing.T) {
+	const flood = 200
+	for in := range lineCount {
+		l := listen(t.Context(), t)
+		var p *loop
+		var callers []net.Conn
+		var read []int
+		var all sync.WaitGroup
+		for i := range flood + 1 {
+			caller, s := connect(t, l)
+			if callers = append(callers, caller); i < flood {
+				s.SetAside()
+			}
+			s.number = 0 // One loop has them all.
+			p = s.loop()
+			all.Go(func() {
+				s.Lend(in, func(Worker) bool {
+					n, _ := s.Read(make([]byte, 1))
+					if n > 0 {
+						read = append(read, i)
+					}
+					return n == 0
+				})
+			})
+			s.awaitLoan(t)
+		}
+		p.Post(func() {
+			for _, caller := range callers {
+				must.Get(caller.Write([]byte("x")))
+			}
+			time.Sleep(100 * time.Millisecond) // The kernel may deliver them later.
+		})
+		if all.Wait(); slices.Index(read, flood) > flood/2 {
+			t.Errorf("in line %d, the other socket was read after %d of the flood's", in, slices.Index(read, flood))
+		}
 	}
 }
 

@@ -122,11 +122,10 @@ func (d *Door) chanceOf(batch *Batch, soleToken func() string) credit.Chance {
 	if batch.Manner == Begun {
 		return credit.Chance{}
 	}
-	isStrained := d.isStrained()
-	if batch.Manner == Sole && batch.Conn.ShortensQueue(isStrained, func() string { return rootIn(soleToken()) }) {
+	if batch.Manner == Sole && batch.Conn.ShortensQueue(func() string { return rootIn(soleToken()) }) {
 		return credit.NoChance
 	}
-	if !isStrained {
+	if !d.isStrained() {
 		return credit.Chance{}
 	}
 	// To refuse a sole call costs the edge half as much as to serve it, and its caller can send no other meanwhile.

@@ -278,16 +278,16 @@ type hurried struct{ net.Conn }
 
 func (hurried) Silence() (time.Duration, bool) { return 0, true }
 
-func TestCallsFromAQueueAreRefusedOnlyWhileThereIsABacklog(t *testing.T) {
+func TestAnotherRootsBacklogGetsNoCallerRefusedForNotPausing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		socket, _ := net.Pipe()
 		r := newRig()
 		conn := r.pool.Add(hurried{socket})
-		if r.door.haveBacklog(5); r.door.AdmitsProxied(conn, nil) || !r.door.AdmitsProxied(r.connect(), nil) {
-			t.Error("the wrong call is refused")
-		}
-		if time.Sleep(time.Second); !r.door.AdmitsProxied(conn, nil) {
-			t.Error("the call is still refused")
+		for range 20 {
+			r.door.haveBacklog(5)
+			if !r.door.isStrained() || !r.door.AdmitsProxied(conn, nil) {
+				t.Fatal("the call is refused, or the edge is not overloaded")
+			}
 		}
 	})
 }
