@@ -87,6 +87,7 @@ One entry for each design decision: the problem, the options with their figures,
 
 - [Where the main job's time went at version 7](where-the-time-went-at-version-7.md)
 - [Where the time goes after the three tiers were rebuilt](where-the-time-goes-after-the-three-tiers.md)
+- [Where the time goes with admission at the edges](where-the-time-goes-with-admission.md)
 - [The product shows where its time goes](showing-the-time.md)
 - [The figures of versions 4 to 7](figures-of-versions-4-to-7.md)
 - [gRPC through net/http and Connect](grpc-through-connect.md)
