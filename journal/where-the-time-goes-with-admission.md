@@ -2,7 +2,7 @@
 
 Since [the last table](where-the-time-goes-after-the-three-tiers.md), the edges have got [admission](admission.md), the nodes [pace their rounds by the machine](rounds-on-a-crowded-machine.md), and the drill times a revoke's steps.
 **At 60,000 effects a second, a certificate takes half as long as in release 0.7.0, and a third as long at p99. An effect costs 15 to 19% less, which is still six times the floor.**
-**This machine does not carry the full 150,000.** It then confirms 118,000 a second, fails 15% of the effects and nearly shuts out the HTTP callers. Peaks miss their goals too.
+**This machine does not carry the full 150,000.** It then confirms 118,000 a second, fails 15% of the effects and nearly shuts out the HTTP callers. One run fell behind at 100,000 already, and peaks miss their goals too.
 
 All runs were on a virtual machine with 32 AMD EPYC cores that ran nothing else, with the generator on the same cores. Its host had other tenants, and *stolen* cores are those that the host withheld.
 [`experiments/tiers/run.py`](../experiments/tiers/run.py) ran each drill and read `/proc`. Times are in ms. The floors are those that [an earlier entry](where-the-time-went-at-version-7.md) counted.
@@ -106,6 +106,13 @@ The host withheld about 200 core-seconds outside the window of the table, and we
 The certificates' tail was at the sinks: at p99 a fence took 166 ms to commit, its leaf 100 and the round trip 77, while the authority's two commits took 22 and 19.
 
 In the storm, with 24 cores idle, the typical certificate has three commits of 1.1, 2.0 and 1.2 ms, and two round trips of 0.9 and 0.7. So a quiet machine saves less than 2 ms of the 10.5.
+
+### At 100,000 a second
+
+One more run of the whole file, on a fresh machine with 1.6 cores stolen, **did not carry 100,000, and had not ended when it was stopped at 205 s.** It has no report, so its failures, violations and lateness are not known, and its log was not kept.
+It confirmed about 100,000 a second until the revokes began, and 84,000 to 96,000 in each 5 s from then on. The generator took 8.8 cores, the edges 6.9, the sinks 5.7 and the authority 3.4, while 4.4 idled.
+The run at 150,000 took 195 s in all, so this audit may only have been slow, but we cannot rule out that it was stuck.
+So 118,000 is goodput in an overload, and no capacity. **The highest rate at which the whole file failed nothing here is 60,000,** and no rate between that and 100,000 was tried.
 
 ## Peaks
 
