@@ -244,6 +244,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [A loop's beat grows with its links](beats-of-a-wide-cluster.md)
 - [An edge beside nodes gets twice its share of threads](an-edges-threads.md)
 - [The new path on separate machines](the-new-path-on-separate-machines.md)
+- [The real fleet at full size, on one machine](the-real-fleet-at-full-size.md)
 - [A record of calls through edges, held against the promises](a-record-through-edges.md)
 - [The last record of version 7](the-last-record-of-version-7.md)
 - [Frames, their server, and the door](frames-server.md)
